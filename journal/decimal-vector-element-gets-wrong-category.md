@@ -20,6 +20,8 @@ training rows as unseen: 0.14 and 0.51 became 0.52. The attempt was undone, beca
 DECIMAL(38, 18), although the exports match it. Files with different element types can train two categories for one price. Models that were stored earlier
 have no aliases. [Many decimals from 131,072](ordinary-decimal-elements-get-no-alias.md) get none: that of 1048576.1
 [would also match 1048576.125](float64-values-share-a-float32-text.md).
+The score of Python decimals [depends on the other rows](decimal-vector-score-depends-on-batch.md), and a
+[single row of them is refused](single-row-with-decimal-vector-is-refused.md).
 A full fix has to record the cast in the model and select it in every reader, which changes the model format.
 
 **Rejected.** Looking up the correctly rounded value when the inexact one is unseen would change the scores of stored models. This was not implemented.

@@ -189,3 +189,11 @@ def test_single_row_with_a_decimal_vector_is_scored(tmp_path):
     except InputError as error:
         check_expectation(False, error)
     np.testing.assert_array_equal(scores, model.predict_proba(frame[:1]))
+
+
+@expect_known_issue("Arrow infers the scale of Python decimals from all rows, and its cast depends on the scale")
+def test_score_of_a_decimal_vector_is_independent_of_other_rows(tmp_path):
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(["4.1", "0.125"], pa.decimal128(10, 3)))
+    rows = [[Decimal("4.1")], [Decimal("0.125")]]
+    scores = model.predict_proba({"x": rows[:1]})
+    check_expectation(np.allclose(scores, model.predict_proba({"x": rows})[:1], rtol=1e-12), scores)
