@@ -18,7 +18,8 @@ training rows as unseen: 0.14 and 0.51 became 0.52. The attempt was undone, beca
 
 **Open.** A decimal vector that is scored is still cast inexactly. In DECIMAL(10, 2), 19.99 is unseen for a model that was trained on float64 lists or on
 DECIMAL(38, 18), although the exports match it. Files with different element types can train two categories for one price. Models that were stored earlier
-have no aliases. [Many decimals from 131,072](ordinary-decimal-elements-get-no-alias.md) get none: that of 1048576.1
+have no aliases, and [earlier readers ignore them](earlier-readers-ignore-inexact-aliases.md).
+[Many decimals from 131,072](ordinary-decimal-elements-get-no-alias.md) get none: that of 1048576.1
 [would also match 1048576.125](float64-values-share-a-float32-text.md).
 The score of Python decimals [depends on the other rows](decimal-vector-score-depends-on-batch.md), and a
 [single row of them is refused](single-row-with-decimal-vector-is-refused.md).

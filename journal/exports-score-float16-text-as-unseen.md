@@ -10,12 +10,14 @@ scored as unseen, without an error. The exports also scored an `np.float16` in a
 **Fix.** The profile reports a float16 column or element. If every file with values has that type, training adds each category's shortest
 text to `aliases`. The encoder links an alias whose value no category has to the category that `find_alias` derives it from. Earlier models have
 no such alias, so they score as before, and a float32 or float64 category 0.099975586 does not match 0.1. An integer's alias matches only with its
-exponent: `4.11e+03` is 4112, but the integer 4110 is unseen.
+exponent: `4.11e+03` is 4112, but the integer 4110 is unseen. An exact text such as `1.08e+03` has no alias, and
+[the exports list it](exports-score-exact-float16-text-as-nan.md).
 
 **Tests.** `test_shortest_text_of_a_narrow_float_matches_its_category` in `tests/encoding/test_category_identity.py`, and
 `tests/encoding/test_inexact_types.py`.
 
-**Cost.** `SplitProfile` has the optional field `inexact_types`. The model format is unchanged.
+**Cost.** `SplitProfile` has the optional field `inexact_types`. `format_version` is unchanged, so
+[earlier readers accept the model and ignore the aliases](earlier-readers-ignore-inexact-aliases.md).
 
 **Open.** The text is still unseen for a model that was stored earlier or trained on files of several types. Beside a float64 19.99, the number 19.98
 may be a value of its own. A float16 integer above 2048 is unseen if its shortest digits have lost their exponent, as in `4110.0`.

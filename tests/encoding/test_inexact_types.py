@@ -3,6 +3,7 @@
 import math
 from decimal import Decimal
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -197,3 +198,12 @@ def test_score_of_a_decimal_vector_is_independent_of_other_rows(tmp_path):
     rows = [[Decimal("4.1")], [Decimal("0.125")]]
     scores = model.predict_proba({"x": rows[:1]})
     check_expectation(np.allclose(scores, model.predict_proba({"x": rows})[:1], rtol=1e-12), scores)
+
+
+@expect_known_issue("earlier readers of format_version 3 ignore the aliases of find_alias")
+def test_model_of_format_version_3_does_not_depend_on_inexact_aliases(tmp_path):
+    model, rows = train_model(tmp_path, "x", FLOAT16), {"x": ["0.1"]}
+    columns = tuple(msgspec.structs.replace(column, aliases=()) for column in model.encoding.columns)
+    stripped_model = build_encoded_model(msgspec.structs.replace(model.encoding, columns=columns))
+    is_equal = np.array_equal(model.predict_proba(rows), stripped_model.predict_proba(rows))
+    check_expectation(is_equal or model.format_version > 3, model.format_version)
