@@ -3,6 +3,7 @@
 import math
 from decimal import Decimal
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -11,6 +12,7 @@ import pytest
 
 from detnewton.data.profiling import profile_split
 from detnewton.data.snapshots import find_files
+from detnewton.errors import InputError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
@@ -75,6 +77,23 @@ def test_float16_category_matches_its_shortest_text(tmp_path, values):
     check_scores(model, tmp_path, cases)
 
 
+def test_exports_match_the_exact_scientific_text_of_a_float16(tmp_path):
+    values = np.float16([1000, 1001, -1080, 1920, 20000])
+    model = train_model(tmp_path, "x", values)
+    expected = predict_file(model, tmp_path / "0.parquet")[: len(values)]
+    (unseen,) = model.predict_proba({"x": ["unseen"]})
+    texts = ["1e+03", "1.001e+03", "-1.08e+03", "1.92e+03", "2e+04"]
+    cases = [(column, expected) for column in (texts, pd.Series(list(values), dtype=object))]
+    check_scores(model, tmp_path, [*cases, (["1.08e+03", "1.44e+03"], unseen)])
+
+
+def test_exports_do_not_score_a_float16_as_the_integer_of_its_text(tmp_path):
+    model = train_model(tmp_path, "x", [4110])
+    frame = pd.DataFrame({"x": pd.Series([np.float16(4112)], dtype=object)})
+    for predict_frame in load_onnx(model, tmp_path), load_skops(model, tmp_path):
+        assert not np.isclose(predict_frame(frame), model.predict_proba({"x": [4110]})).any()
+
+
 def test_float16_element_matches_its_shortest_text(tmp_path):
     model = train_model(tmp_path, "x[0]", pa.FixedSizeListArray.from_arrays(pa.array(FLOAT16[:2]), 1))
     check_scores(model, tmp_path, [(["0.1", "-19.98"], predict_file(model, tmp_path / "0.parquet")[:2])])
@@ -104,6 +123,16 @@ def test_decimal_element_matches_its_decimal_in_every_scorer(tmp_path, value_typ
         np.testing.assert_allclose(model.predict_proba(table), expected, rtol=1e-12)
     cases = [(column, expected) for column in (texts, numbers, vectors.flatten().to_pylist())]
     check_scores(model, tmp_path, [*cases, (numbers * (1 + 1e-14), unseen), (["19.98", "2"], unseen)])
+
+
+def test_decimal_element_has_an_alias_if_its_float32_has_15_digits(tmp_path):
+    texts = ["0.70", "0.95", "69.10", "4096.19", "-4099.23"]
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(texts, pa.decimal128(10, 2)))
+    expected = predict_file(model, tmp_path / "0.parquet")[: len(texts)]
+    (unseen,) = model.predict_proba({"x[0]": ["unseen"]})
+    assert len({*expected, unseen}) == len(texts) + 1
+    cases = [(column, expected) for column in (texts, np.array(texts, float), list(map(Decimal, texts)))]
+    check_scores(model, tmp_path, [*cases, (["0.71", "4096.1899", "4096.2"], unseen)])
 
 
 @pytest.mark.parametrize("columns", [[], [build_decimal_vectors(["19.99"], pa.decimal128(10, 2))]], ids=len)
@@ -142,3 +171,39 @@ def test_decimal_element_matches_the_category_of_another_type(tmp_path, column):
 def test_float16_beside_another_type_matches_its_shortest_text(tmp_path):
     encoder = train_model(tmp_path, "x", FLOAT16, [3.5]).scorer.category_terms[0].encoder
     check_expectation(encoder.find_offset("0.1") == encoder.find_offset(FLOAT16[0]), encoder.find_offset("0.1"))
+
+
+@expect_known_issue("131124.11 has no alias, because that would also match its float32, 131124.109375")
+def test_large_decimal_element_matches_its_text(tmp_path):
+    vectors = build_decimal_vectors(["131124.11"], pa.decimal128(10, 2))
+    model = train_model(tmp_path, "x[0]", vectors)
+    scores = model.predict_proba({"x[0]": ["131124.11"]})
+    check_expectation(np.allclose(scores, model.predict_proba(pa.table({"x": vectors})), rtol=1e-12), scores)
+
+
+@expect_known_issue("a single decimal vector is refused, because the inexact cast could score it as unseen")
+def test_single_row_with_a_decimal_vector_is_scored(tmp_path):
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(["1.5", "2.25"], pa.decimal128(10, 2)))
+    frame = pd.read_parquet(tmp_path / "0.parquet")
+    try:
+        scores = model.predict_proba(frame.iloc[0])
+    except InputError as error:
+        check_expectation(False, error)
+    np.testing.assert_array_equal(scores, model.predict_proba(frame[:1]))
+
+
+@expect_known_issue("Arrow infers the scale of Python decimals from all rows, and its cast depends on the scale")
+def test_score_of_a_decimal_vector_is_independent_of_other_rows(tmp_path):
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(["4.1", "0.125"], pa.decimal128(10, 3)))
+    rows = [[Decimal("4.1")], [Decimal("0.125")]]
+    scores = model.predict_proba({"x": rows[:1]})
+    check_expectation(np.allclose(scores, model.predict_proba({"x": rows})[:1], rtol=1e-12), scores)
+
+
+@expect_known_issue("earlier readers of format_version 3 ignore the aliases of find_alias")
+def test_model_of_format_version_3_does_not_depend_on_inexact_aliases(tmp_path):
+    model, rows = train_model(tmp_path, "x", FLOAT16), {"x": ["0.1"]}
+    columns = tuple(msgspec.structs.replace(column, aliases=()) for column in model.encoding.columns)
+    stripped_model = build_encoded_model(msgspec.structs.replace(model.encoding, columns=columns))
+    is_equal = np.array_equal(model.predict_proba(rows), stripped_model.predict_proba(rows))
+    check_expectation(is_equal or model.format_version > 3, model.format_version)
