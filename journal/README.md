@@ -309,11 +309,14 @@ The [manual](../README.md#documentation) describes the present product.
 ### Scoring and exports
 
 - [A decimal vector's categorical element got a wrong value (partly open)](decimal-vector-element-gets-wrong-category.md)
+- [The score of a vector of Python decimals depends on the other rows (open)](decimal-vector-score-depends-on-batch.md)
+- [Earlier releases score a model with inexact aliases differently (open)](earlier-readers-ignore-inexact-aliases.md)
 - [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [The exports take an `np.float32` in an object column for another id (open)](exports-match-float32-object-to-identifier.md)
+- [The exports scored NaN for the exact text of a float16 from 1000](exports-score-exact-float16-text-as-nan.md)
 - [The text of a float16 category scored as unseen (partly open)](exports-score-float16-text-as-unseen.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
@@ -326,6 +329,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [Ordinary decimals in a vector got no alias (partly open)](ordinary-decimal-elements-get-no-alias.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
 - [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
@@ -333,6 +337,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
+- [`Model` refused a single row whose vector has decimals or booleans (partly open)](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export (partly open)](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
