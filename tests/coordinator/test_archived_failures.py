@@ -145,6 +145,21 @@ def test_copy_that_follows_a_resolved_rejection_is_newer():
     current = save_copy(queue)
     assert stale.failures and not current.failures
     assert current.is_newer_than(stale) and not stale.is_newer_than(current)
+    assert current.is_newer_than(replace(stale, save_count=0))
     restored = RetrainQueue(decode_stored(ControlScheduleCodec().insert_schedules(None, current), ControlState), {})
     restored.submit(build_input("hour-3"), 5.0, 0)
     assert save_copy(restored).is_newer_than(current)
+
+
+@pytest.mark.parametrize("rates", [{}, {"hour-1": 0.05}])
+async def test_later_copy_without_a_failure_replaces_the_verdicts_and_rates(deployment, rates):
+    stored = RetrainQueue(ControlState(), {})
+    model = stored.control.ensure_model("default")
+    model.verdicts, model.stated_rates = {"hour-1": Verdict("key", "overridden", True)}, {"hour-1": 0.5}
+    save_copy(stored)
+    archived = copy_queue(stored)
+    model = archived.control.get_model("default")
+    model.verdicts, model.stated_rates = {}, rates
+    save_copy(archived)
+    model = (await recover_queue(deployment, stored, archived)).control.get_model("default")
+    assert (model.verdicts, model.stated_rates) == ({}, rates)

@@ -1,18 +1,23 @@
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
 from detnewton.config.consensus import compute_majority
+from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive import recovery
+from detnewton.storage.archive.backup import create_backup
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import write_checksummed_file
 from detnewton.storage.archive.repair import Repairer
+from detnewton.storage.archive.schedules import ScheduleCopy
 from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 
@@ -245,19 +250,37 @@ async def test_corrupt_expired_parent_of_a_partial_entry_is_repaired_without_a_s
     assert archive.index.read_entry(2).digest == leader.index.read_entry(2).digest
 
 
+async def create_stopped_replicas(start_replicas):
+    """Return three replicas with five versions."""
+    replicas = await start_replicas()
+    for _ in range(5):
+        await replicas[0].append_commit(state=RetrainState.PUBLISHED)
+    for replica in replicas:
+        await replica.wait_until_complete(5)
+    for replica in replicas:
+        await replica.stop()
+    return replicas
+
+
+def rewrite_history(index, first_version, last_version):
+    """Give `index` a history that diverges at `first_version`, and ends at `last_version`."""
+    digest = index.read_entry(first_version).entry.parent_digest
+    for version in range(first_version, 6):
+        entry = replace(index.read_entry(version).entry, committed_at=1.0, parent_digest=digest)
+        index.repair_entry(encoded := EncodedEntry.encode_entry(entry))
+        if version <= last_version:
+            digest = encoded.digest
+        else:
+            index.get_entry_path(version).unlink()
+    index.state = index.read_state()
+    index.update_state(version=last_version, digest=digest, complete_version=last_version)
+
+
 @pytest.mark.parametrize("damaged_versions", [[2], [5], [1, 2, 3], [2, 3, 4, 5]])
 async def test_entry_is_repaired_only_from_the_same_history(start_replicas, damaged_versions):
-    damaged, diverged, intact = await start_replicas()
-    for _ in range(5):
-        await damaged.append_commit(state=RetrainState.PUBLISHED)
-    for replica in (damaged, diverged, intact):
-        await replica.wait_until_complete(5)
-        await replica.stop()
-    expected, parent_digest = damaged.index.read_entry(damaged_versions[0]), None
-    for version in range(1, 6):
-        entry = replace(diverged.index.read_entry(version).entry, committed_at=1.0, parent_digest=parent_digest)
-        diverged.index.repair_entry(encoded := EncodedEntry.encode_entry(entry))
-        parent_digest = encoded.digest
+    damaged, diverged, intact = await create_stopped_replicas(start_replicas)
+    expected = damaged.index.read_entry(damaged_versions[0])
+    rewrite_history(diverged.index, 1, 5)
     await diverged.serve_routes()
     await damaged.serve_routes()
     for version in damaged_versions:
@@ -267,3 +290,58 @@ async def test_entry_is_repaired_only_from_the_same_history(start_replicas, dama
     await intact.serve_routes()
     await damaged.history._archive.read_entry(damaged_versions[0])
     assert damaged.index.read_entry(damaged_versions[0]).digest == expected.digest
+
+
+async def test_entry_is_repaired_although_no_replica_has_its_child(start_replicas):
+    replicas = await create_stopped_replicas(start_replicas)
+    expected = replicas[0].index.read_entry(2)
+    flip_byte(replicas[0].index.get_entry_path(2))
+    for replica in replicas:
+        flip_byte(replica.index.get_entry_path(3))
+        await replica.serve_routes()
+    assert (await replicas[0].history._archive.read_entry(2)).digest == expected.digest
+
+
+@pytest.mark.parametrize("is_diverged", [False, True])
+async def test_schedules_are_adopted_only_from_the_same_history(start_replicas, is_diverged):
+    local, peer, _ = await create_stopped_replicas(start_replicas)
+    peer.index.write_schedules(ScheduleCopy(save_count=10))
+    if is_diverged:
+        rewrite_history(peer.index, 3, 4)
+    for replica in (local, peer):
+        await replica.serve_routes()
+    await local.history._archive.copy_entries(local.history._archive.peers[0])
+    assert local.index.read_schedules().save_count == (0 if is_diverged else 10)
+
+
+async def test_salvage_does_not_follow_a_shorter_history(start_replicas, tmp_path):
+    damaged, diverged, lost = await create_stopped_replicas(start_replicas)
+    shutil.rmtree(lost.data_directory)
+    rewrite_history(diverged.index, 3, 4)
+    flip_byte(damaged.index.get_entry_path(3))
+    with pytest.raises(InputError, match="different histories at version 4"):
+        create_backup(damaged.data_directory.parent, tmp_path / "backup", skips_damaged=True)
+
+
+@expect_known_issue("an empty replica copies the history of the first peer that answers")
+async def test_empty_replica_can_leave_a_history_that_precedes_a_restore(start_replicas):
+    emptied, diverged, intact = await create_stopped_replicas(start_replicas)
+    rewrite_history(diverged.index, 3, 4)
+    shutil.rmtree(emptied.data_directory)
+    for replica in (emptied, diverged, intact):
+        await replica.serve_routes()
+    for peer in emptied.history._archive.peers:
+        with suppress(HistoryUnavailableError):
+            await emptied.history._archive.copy_entries(peer)
+    check_expectation(emptied.index.read_state().version == 5, emptied.index.read_state())
+
+
+@expect_known_issue("a read does not compare an intact entry file with its child's parent_digest")
+async def test_stored_entry_of_another_history_is_replaced(start_replicas):
+    replicas = await create_stopped_replicas(start_replicas)
+    expected = replicas[0].index.read_entry(2)
+    replicas[0].index.repair_entry(EncodedEntry.encode_entry(replace(expected.entry, committed_at=1.0)))
+    for replica in replicas:
+        await replica.serve_routes()
+    digest = (await replicas[0].history._archive.read_entry(2)).digest
+    check_expectation(digest == expected.digest, digest)

@@ -30,7 +30,7 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
         queue.control.archived_models = {
             name: archived
             for name, archived in queue.control.archived_models.items()
-            if archived.last_failure and _is_newer_than_queue(queue, archived.last_failure)
+            if archived.last_failure is None or _is_newer_than_queue(queue, archived.last_failure)
         }
         for record in queue.list_unfinished():
             finished = await rebuild_expired_record(term.log, record.id, is_head_current=True)

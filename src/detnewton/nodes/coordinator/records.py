@@ -272,7 +272,7 @@ class ControlState(msgspec.Struct, kw_only=True):
     save_count: int = 0
     """Incremented whenever any other field is saved with a new value. It orders the archive's copies."""
     archived_models: dict[str, ModelRecord] = {}
-    """After a forced recovery, until a leader has compared them with `models`: the archive's copies with a failure."""
+    """After a forced recovery, until a leader has compared them with `models`: the archive's copies."""
 
     def get_schedule(self, model_name: str) -> ScheduleState:
         return self.schedule if model_name == DEFAULT_MODEL else self.named_schedules.get(model_name, ScheduleState())

@@ -58,6 +58,7 @@ class ControlScheduleCodec:
     def insert_schedules(self, value: bytes | None, schedules: ScheduleCopy) -> bytes:
         control = _decode_control(value)
         control.revision = max(control.revision, schedules.revision)
+        is_later = schedules.save_count > control.save_count
         control.save_count = max(control.save_count, schedules.save_count)
         for name in {DEFAULT_MODEL, *control.named_schedules, *schedules.overrides}:
             state = control.ensure_schedule(name)
@@ -70,7 +71,7 @@ class ControlScheduleCodec:
                 state.fired_due_times = [*state.fired_due_times, firing.due_time]
                 state.last_snapshot, state.last_retrain_id, state.resolved_retrain_id = firing.snapshot, None, None
         names = {*schedules.verdicts, *schedules.failures, *schedules.rates, *schedules.name_cycles}
-        for name in sorted(names):
+        for name in sorted(names.union(control.models) if is_later else names):
             failure = msgspec.convert(schedules.failures.get(name), RetrainRecord | None)
             stated = schedules.rates.get(name, StatedRates())
             archived = ModelRecord(
@@ -84,7 +85,7 @@ class ControlScheduleCodec:
             )
             if name not in control.models:
                 control.models[name] = archived
-            elif failure is not None:  # Only the stored records show which state is newer.
+            elif is_later or failure is not None:  # The next leader compares a failure with the stored records.
                 control.archived_models[name] = archived
         return encode_stored(control)
 

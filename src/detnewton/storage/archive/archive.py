@@ -94,12 +94,18 @@ class Archive:
     async def copy_entries(self, peer: PeerArchive) -> None:
         """Extend the index with every entry that `peer` has indexed, and adopt its schedules if they are newer."""
         while True:
-            page, schedules = await peer.fetch_page(self.index.state.version + 1)
-            if schedules is not None:
+            state = self.index.state
+            page, schedules = await peer.fetch_page(state.version + 1)
+            is_same_history = page[0].entry.parent_digest == state.digest if page else await self._has_head_of(peer)
+            if schedules is not None and is_same_history:
                 await self.local.run_write(partial(self.index.adopt_schedules, schedules))
             if not page:
                 return
             await self.local.run_write(partial(self.index.append_entries, page))
+
+    async def _has_head_of(self, peer: PeerArchive) -> bool:
+        state = await peer.fetch_state()
+        return await asyncio.to_thread(self.index.find_known_digest, state.version) == (state.version, state.digest)
 
     async def copy_blobs(self, peer: PeerArchive, digests: set[str]) -> None:
         """Store those of `digests` that are absent here and intact on `peer`."""
@@ -126,11 +132,15 @@ class Archive:
         known_version, known_digest = await asyncio.to_thread(self.index.find_known_digest, version)
 
         async def fetch_from_same_history(peer: PeerArchive) -> EncodedEntry | None:
-            entries = {item.entry.version: item for item in (await peer.fetch_page(version))[0]}
-            if version in entries and known_version not in entries:
-                entries |= {item.entry.version: item for item in (await peer.fetch_page(known_version))[0]}
-            is_same_history = known_version in entries and entries[known_version].digest == known_digest
-            return entries.get(version) if is_same_history else None
+            entries: dict[int, EncodedEntry] = {}
+            for first_version in sorted({version, known_version, known_version + 1}):
+                if first_version not in entries:
+                    entries |= {item.entry.version: item for item in (await peer.fetch_page(first_version))[0]}
+                if version not in entries:
+                    return None
+                if any(known_digest in (item.digest, item.entry.parent_digest) for item in entries.values()):
+                    return entries[version]
+            return None
 
         return await self._query_peers(fetch_from_same_history)
 

@@ -27,6 +27,13 @@ def append_in_batches(target: VersionIndex, entries: Iterable[EncodedEntry]) -> 
         target.append_entries(batch)
 
 
+def _build_divergence_error(source: VersionIndex, other: VersionIndex, version: int) -> InputError:
+    return InputError(
+        f"{source.path} and {other.path} hold different histories at version {version}; "
+        "name one replica's data directory"
+    )
+
+
 class HistoryCopy:
     """Unless `skips_damaged`, `run` raises `CorruptFileError` if no source has a retained blob or the schedules.
 
@@ -50,6 +57,7 @@ class HistoryCopy:
 
     def run(self) -> list[str]:
         """Return what the copy lacks, and what follows from that after a restore."""
+        self._check_known_heads()
         # The schedules are read early, so that `drop_firings_after` drops as few as possible.
         chosen = self._copy_newest_blobs()
         has_schedules = chosen is not None and self._copy_schedules(chosen)
@@ -123,10 +131,15 @@ class HistoryCopy:
         version = encoded.entry.version
         for source in self._sources:
             if source.state.version == version and source.state.digest not in (None, encoded.digest):
-                raise InputError(
-                    f"{source.path} and {self._sources[0].path} hold different histories at version {version}; "
-                    "name one replica's data directory"
-                )
+                raise _build_divergence_error(source, self._sources[0], version)
+
+    def _check_known_heads(self) -> None:
+        """In place of a damaged entry, the copy could otherwise follow a shorter history that diverges there."""
+        longest = max(self._sources, key=lambda source: source.state.version)
+        for source in self._sources:
+            version, digest = longest.find_known_digest(source.state.version)
+            if version == source.state.version and digest is not None and source.state.digest not in (None, digest):
+                raise _build_divergence_error(source, longest, version)
 
     def _copy_version(self, encoded: EncodedEntry) -> EncodedEntry:
         version = encoded.entry.version

@@ -54,18 +54,15 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, firings=firings)
 
     def is_newer_than(self, other: "ScheduleCopy") -> bool:
-        """Without both counts, the order is an estimate, because failures and firings are also removed."""
-        has_counts = self.save_count > 0 and other.save_count > 0
-        if has_counts and self.revision == other.revision and self.save_count != other.save_count:
-            return self.save_count > other.save_count
+        """Both must be of one history. Without counts it is an estimate, as failures and firings are also removed."""
         return self._get_order_key() > other._get_order_key()
 
     def _get_order_key(self) -> tuple[float, ...]:
         """An override that release 0.1.0 stored has revision 0, like an empty store."""
         due_time_sum = sum(firing.due_time for firing in self.firings.values())
         has_model_state = bool(self.verdicts or self.failures or self.rates)
-        content_key = self.revision, bool(self.overrides), due_time_sum, has_model_state, self.last_failure_time
-        return *content_key, self.save_count
+        content_key = due_time_sum, has_model_state, self.last_failure_time
+        return self.revision, bool(self.overrides), self.save_count, *content_key
 
 
 class ScheduleCodec(Protocol):
