@@ -94,6 +94,7 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
     """
     if hasattr(values, "toArray"):
         values = values.toArray()
+    values = _fill_masked(values)
     if isinstance(values, np.ndarray) and values.ndim == 2:
         return _transpose(values), values.shape[1]
     if hasattr(values, "to_arrow"):
@@ -101,10 +102,10 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
     if isinstance(values, dict) or values is None or (isinstance(values, float) and math.isnan(values)):
         values = [values]
     if not isinstance(values, pa.Array | pa.ChunkedArray):
-        vectors = [value.toArray() if hasattr(value, "toArray") else value for value in values]
+        vectors = [value.toArray() if hasattr(value, "toArray") else _fill_masked(value) for value in values]
         is_spark = any(isinstance(vector, dict) for vector in vectors)
         values = pa.array(vectors, _SPARK_TYPE if is_spark else None, from_pandas=True)
-        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):
+        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
             values = pa.ListArray.from_arrays([0, len(values)], values)
     if values.null_count == len(values):
         return np.broadcast_to(np.nan, (_MAX_EMPTY_LENGTH, len(values))), None
@@ -112,6 +113,13 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
         raise TypeError(f"got type {values.type}")
     length = find_length(values) or 0
     return VectorColumn(pa.chunked_array([values]) if isinstance(values, pa.Array) else values, length), length
+
+
+def _fill_masked(values: Any) -> Any:
+    """Return a masked array with NaN for its masked elements. A float keeps its type, which spells its category."""
+    if not np.ma.is_masked(values):
+        return values
+    return np.ma.filled(values if values.dtype.kind == "f" else values.astype(float), np.nan)
 
 
 def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:

@@ -15,6 +15,7 @@ from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.objective.encoding import Encoding, InputColumn
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model, build_model
 
 SPARK_TYPE = pa.struct(
@@ -122,12 +123,38 @@ def test_files_tables_and_frames_get_equal_probabilities(tmp_path, kind):
         assert_allclose(MODEL.predict_proba(row), PROBABILITIES[index : index + 1], rtol=1e-14)
 
 
-def test_single_row_may_hold_a_boolean_vector():
-    matrix = MATRIX > 0
-    frame, expected = pd.DataFrame({"v": list(matrix)}), MODEL.predict_proba(matrix[:, ::-2])
-    for index, vector in enumerate(matrix):
-        for row in frame.iloc[index], {"v": vector.tolist()}:
-            assert_allclose(MODEL.predict_proba(row), expected[[index]], rtol=1e-14)
+def test_scalar_boolean_column_is_no_vector():
+    with pytest.raises(InputError, match="got type bool"):
+        MODEL.predict_proba(pd.DataFrame({"v": MATRIX[0] > 0}))
+
+
+@pytest.mark.parametrize("data_type", [np.float32, np.int64])
+@pytest.mark.parametrize("convert", [lambda matrix: matrix, list, lambda matrix: matrix[0]])
+def test_masked_element_is_missing(convert, data_type):
+    matrix = np.ma.array(4 * MATRIX[:2], data_type, mask=False)
+    assert_allclose(MODEL.predict_proba({"v": convert(matrix)})[0], MODEL.predict_proba({"v": 4 * MATRIX})[0])
+    matrix[0, 11] = np.ma.masked
+    with pytest.raises(InputError, match=r"v\[11\]"):
+        MODEL.predict_proba({"v": convert(matrix)})
+
+
+@expect_known_issue("Arrow infers an integer type for a float16 beside a Python int")
+def test_float16_vector_beside_integers_keeps_its_fractions():
+    vector = np.linspace(0, 0.9, 12, dtype=np.float16)
+    scores = MODEL.predict_proba({"v": [vector, [0] * 12]})
+    check_expectation(np.isclose(scores[0], MODEL.predict_proba({"v": [vector]})[0]), scores)
+
+
+@expect_known_issue("a vector of missing elements equals a column of missing vectors")
+def test_single_row_of_missing_elements_has_one_score():
+    model = build_encoded_model(
+        Encoding(
+            columns=(InputColumn("v[0]", has_indicator=True), InputColumn("v[1]", has_indicator=True)),
+            allows_missing=True,
+        )
+    )
+    scores = model.predict_proba({"v": [np.nan, np.nan]})
+    check_expectation(len(scores) == 1, scores)
 
 
 def test_mapping_may_hold_a_matrix():

@@ -207,3 +207,11 @@ def test_model_of_format_version_3_does_not_depend_on_inexact_aliases(tmp_path):
     stripped_model = build_encoded_model(msgspec.structs.replace(model.encoding, columns=columns))
     is_equal = np.array_equal(model.predict_proba(rows), stripped_model.predict_proba(rows))
     check_expectation(is_equal or model.format_version > 3, model.format_version)
+
+
+@expect_known_issue("the alias 0.8 also matches its float32, which is another decimal of the column")
+def test_decimal_alias_does_not_take_another_category(tmp_path):
+    vectors = build_decimal_vectors(["0.8", "0.800000011920929"], pa.decimal128(38, 20))
+    model = train_model(tmp_path, "x[0]", vectors)
+    scores = model.predict_proba({"x": [[0.8], [0.800000011920929]]})
+    check_expectation(scores[0] != scores[1], scores)
