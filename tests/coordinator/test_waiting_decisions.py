@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_queue import PUBLISHED, build_input
@@ -73,3 +74,24 @@ def test_cancellation_ends_a_repetition_whose_snapshot_has_only_gained_a_manifes
     assert not queue.records[first_id].is_finished
     queue.cancel(first_id, queue.control.revision, 2.0)
     assert queue.list_unfinished() == []
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_repeated_revert_withdraws_only_an_earlier_allow_older(queue, is_delayed):
+    for snapshot in ("hour-2", "hour-1"):
+        queue.finish(source_id := queue.submit(add_listing(build_input(snapshot)), 0.0, 0), PUBLISHED, 0.0)
+    earlier_revision = queue.control.revision
+    waiting_id = queue.submit(build_input("hour-2", allows_older=True), 1.0, 2, "no marker")
+    revision = earlier_revision if is_delayed else queue.control.revision
+    queue.confirm_publication(queue.records[source_id], revision, is_decision=True)
+    assert queue.records[waiting_id].allows_older == is_delayed
+
+
+def test_revert_keeps_the_order_of_a_due_retrain_that_was_also_requested(queue):
+    queue.finish(source_id := queue.submit(build_input("hour-23"), 23 * 3600.0, 0), PUBLISHED, 23 * 3600.0)
+    cycle = NameCycle(pattern="hour-%H", interval_seconds=3600, named_at=86400.0)
+    due = replace(build_input("hour-00", allows_older=True), is_scheduled=True, name_cycle=cycle)
+    waiting_id = queue.submit(due, 86400.0, 1, "no marker")
+    assert queue.submit(build_input("hour-00"), 86401.0, 1, "no marker") == waiting_id
+    queue.republish(queue.records[source_id], 2, 86402.0)
+    assert queue.control.waiting_ids == [waiting_id] and queue.records[waiting_id].allows_older

@@ -10,6 +10,7 @@ import pytest
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.nodes.coordinator import operations, schedule
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 @pytest.mark.parametrize("is_revert", [True, False])
@@ -63,7 +64,10 @@ async def test_reverted_name_is_not_discovered_again(deployment, tmp_path, monke
         assert ("'hour-3' has a new _SUCCESS" in problems.pop("default", "")) == (change in ("rewrite", "marker"))
 
 
-async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(deployment, tmp_path, monkeypatch):
+@pytest.mark.parametrize("last_snapshot", [None, "hour-30"])
+async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
+    deployment, tmp_path, monkeypatch, last_snapshot
+):
     settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
     monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
@@ -76,7 +80,7 @@ async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
         await operations.revert_model(term, versions[0], term.queue.control.revision)
         deployment.write_snapshot("hour-3")
         os.utime(tmp_path / "data/hour-3/_SUCCESS", (time.time() + 1,) * 2)
-        problems = {}
+        term.queue.control.schedule.last_snapshot, problems = last_snapshot, {}
         runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
         await runner._process_due_times(settings, 0)
         assert "'hour-3' has a new _SUCCESS file, but is skipped, because 'hour-30'" in problems["default"]
@@ -111,3 +115,40 @@ async def test_reused_name_is_submitted_or_after_a_revert_reported(deployment, t
         await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
         assert [record.snapshot for record in term.queue.list_unfinished()] == ([] if is_reverted else ["run-2"])
         assert ("'run-2' has a new _SUCCESS" in problems.get("default", "")) == is_reverted
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param("retrained", marks=expect_known_issue("a retrain after the revert ends the search of the log")),
+        pytest.param("early marker", marks=expect_known_issue("only a marker that follows the revert is reported")),
+        pytest.param("rewritten", marks=expect_known_issue("names do not show that the files are new")),
+    ],
+)
+async def test_discovery_after_a_revert(deployment, tmp_path, monkeypatch, case):
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-1", "hour-2", "hour-30"):
+            deployment.write_snapshot(name)
+            await deployment.send_write("POST", "retrains", {"snapshot": name, "l2": 0.5})
+            versions.append(await publish_active_retrain(term))
+        if case == "early marker":
+            deployment.write_snapshot("hour-3")
+            os.utime(tmp_path / "data/hour-3/_SUCCESS", (1, 1))
+        else:
+            shutil.rmtree(tmp_path / "data/hour-30")
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+        if case == "retrained":
+            await deployment.send_write("POST", "retrains", {"snapshot": "hour-1", "l2": 0.25})
+            await publish_active_retrain(term)
+        if case == "rewritten":
+            shutil.rmtree(tmp_path / "data/hour-2")
+            deployment.write_snapshot("hour-2")
+        problems = {}
+        await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
+        queued = [record.snapshot for record in term.queue.list_unfinished()]
+    is_expected = {"retrained": not queued, "early marker": bool(queued or problems), "rewritten": queued == ["hour-2"]}
+    check_expectation(is_expected[case], (queued, problems))

@@ -155,6 +155,8 @@ def find_blocked_snapshot(
 
     It is `replaced_snapshot`, or a lower one that discovery cannot reach because `replaced_snapshot` is complete.
     """
+    if not has_marker(location, replaced_snapshot, marker):
+        return None
     older_names = iterate_older_snapshots(location, replaced_snapshot)
     names = chain([replaced_snapshot], takewhile(lambda name: is_older(published_snapshot, name), older_names))
     times = _read_marker_times(location, marker, names)

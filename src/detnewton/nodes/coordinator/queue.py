@@ -235,6 +235,9 @@ class RetrainQueue:
             model.confirmation_revision = self.control.advance_revision()
             if is_decision:
                 model.decision_revision = model.confirmation_revision
+                for record in self._list_publishing(self.control.waiting_ids, source.model):
+                    if is_new_write(revision, record.last_request_revision) and _may_repeat_publication(record, model):
+                        self._put_record(replace(record, allows_older=False))
             remove_verdict(self.control, source)
             store_rate(self.control, source)
 
@@ -690,7 +693,9 @@ def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> boo
 
 
 def _may_repeat_publication(waiting: RetrainRecord, model: ModelRecord) -> bool:
-    return waiting.allows_older and not waiting.is_scheduled and not is_older(model.newest_snapshot, waiting.snapshot)
+    """The `allows_older` of a due retrain only orders wrapping names, also once a request has merged into it."""
+    is_due = waiting.is_scheduled or waiting.name_cycle is not None
+    return waiting.allows_older and not is_due and not is_older(model.newest_snapshot, waiting.snapshot)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:

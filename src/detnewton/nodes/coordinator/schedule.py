@@ -228,9 +228,10 @@ class ScheduleRunner:
 
         The schedule does not submit it: a copy of the root or a late file gives withdrawn data a new marker too.
         """
-        replaced = self._skipped_snapshot
+        # The search does not return the schedule's own last snapshot.
+        replaced = self._skipped_snapshot or self._term.queue.control.get_model(self._model_name).newest_snapshot
         entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-        if entry is None or replaced is None or self._term.queue.list_queued(self._model_name):
+        if entry is None or not self._config.snapshots.has_root or self._term.queue.list_queued(self._model_name):
             return
         if not is_older(published := entry.decode_model().snapshot, replaced):
             return
