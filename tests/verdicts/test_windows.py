@@ -11,6 +11,7 @@ from detnewton import Model
 from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
 from tests.support.commands import run_command
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
@@ -224,6 +225,20 @@ def test_train_skips_an_inverted_snapshot_that_would_cancel_the_named_one(hours)
     model, stderr = train_window(hours, "hour-2", 2)
     assert model.older_snapshots == []
     assert "the window skips hour-1: its labels are inverted" in stderr and "warning" not in stderr
+
+
+@expect_known_issue("a cluster has no baseline that shows which of two opposite snapshots is inverted")
+def test_first_window_of_two_does_not_publish_a_cancelled_model(hours, start_cluster):
+    generator = np.random.default_rng(0)
+    for path in hours.list_paths("hour-1", "hour-2"):
+        features = generator.standard_normal((4, 20_000))
+        labels = generator.logistic(size=20_000) < np.linspace(-0.6, 0.6, 4) @ features - 1
+        write_columns(path, {f"x{index}": values for index, values in enumerate(features)} | {"label": 1 * labels})
+    corrupt_labels(hours, "hour-1", "inverted")
+    client = start_cluster(hours.root, replica_count=1).client
+    status = client.wait_for_retrain(client.submit_retrain("hour-2", window=2), timeout_seconds=60)
+    largest = max(map(abs, client.get_model().coefficients)) if status.state == "published" else None
+    check_expectation(largest is None or largest > 0.3, largest)
 
 
 def test_the_verdicts_of_train_do_not_depend_on_earlier_runs(hours, tmp_path):

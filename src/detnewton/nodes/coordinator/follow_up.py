@@ -6,7 +6,6 @@ The queue fails the follow-up if the partial model leaves service first. See jou
 import logging
 import math
 import time
-from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -50,18 +49,10 @@ async def list_partial_retrains(term: LeaderTerm, deadline_seconds: float) -> li
             if time.time() < (deadline := _find_request_time(queue.records, record) + deadline_seconds)
         ]
     return [
-        PartialRetrain(record, _remove_reversed_verdicts(retrain, find_follow_up(queue.records, record)), deadline)
+        PartialRetrain(record, retrain, deadline)
         for record, deadline in eligible
         if (retrain := await read_input(term.store, record.id))
     ]
-
-
-def _remove_reversed_verdicts(retrain: RetrainInput, failed: RetrainRecord | None) -> RetrainInput:
-    """Keep only the verdicts on snapshots that the follow-up `failed` has skipped too, so that its window is probed."""
-    if failed is None:
-        return retrain
-    verdicts = {name: verdict for name, verdict in retrain.verdicts.items() if name in failed.skipped_snapshots}
-    return replace(retrain, verdicts=verdicts)
 
 
 async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
@@ -76,8 +67,6 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
         partial = term.log.get_channel(Channel.PUBLISHED, record.model)
         start = partial.decode_model() if partial and not retrain.spec.settings.warm_start else None
         retrain = replace(retrain, initial_model=start, is_automatic_follow_up=True, keeps_coverage=True)
-        # These verdicts may depend on the missing rows. Those on complete snapshots are in the model's ledger.
-        retrain = replace(retrain, verdicts={}, failed_check=None)
         try:
             follow_up_id = queue.submit_follow_up(record, retrain, time.time(), head_version)
             await term.save_changes()
@@ -90,21 +79,13 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
 
 
 def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainRecord) -> float:
-    """Automatic follow-ups share the deadline of the last request, which ends their chain.
-
-    A follow-up that skips a snapshot again returns to its first id, so a record can have several predecessors.
-    """
-    predecessors = defaultdict(list)
-    for item in records.values():
-        predecessors[item.resolved_id or item.follow_up_id].append(item)
-    request_time, unvisited = -math.inf, [record]
-    while unvisited:
-        record = unvisited.pop()
-        if record.is_automatic_follow_up and record.repeated_at is None:
-            unvisited += predecessors.pop(record.id, [])
-        else:
-            request_time = max(request_time, record.repeated_at or record.submitted_at)
-    return request_time
+    """Automatic follow-ups share the deadline of the last request, which ends their chain."""
+    predecessors = {item.resolved_id or item.follow_up_id: item for item in records.values()}
+    while record.is_automatic_follow_up and record.repeated_at is None:
+        if record.id not in predecessors:
+            return -math.inf
+        record = predecessors.pop(record.id)
+    return record.repeated_at or record.submitted_at
 
 
 def find_follow_up(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> RetrainRecord | None:
