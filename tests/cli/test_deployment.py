@@ -80,3 +80,11 @@ def test_replica_replace_keeps_the_api_url_scheme(tmp_path):
     assert result.returncode == 0, result.stderr
     replica = load_config(path).get_coordinator("replica-1")
     assert (replica.url, replica.etcd_peer_url) == ("http://d.invalid:7400", "https://d.invalid:7401")
+
+
+def test_replica_replace_names_the_unchanged_etcd_listen_url(tmp_path):
+    run_command("init", tmp_path, "--replica", "a.invalid", "--replica", "b.invalid", "--replica", "c.invalid")
+    path, setting = tmp_path / "deployment.toml", 'etcd_peer_url = "https://b.invalid:7401"'
+    path.write_text(path.read_text().replace(setting, f'{setting}\netcd_listen_url = "https://127.0.0.1:7401"'))
+    result = run_command("replica", "replace", "--config", path, "--name", "replica-1", "--address", "d.invalid")
+    assert result.returncode == 0 and "etcd_listen_url is still https://127.0.0.1:7401" in result.stderr

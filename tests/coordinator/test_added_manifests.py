@@ -1,6 +1,8 @@
 """A snapshot's first manifest corrects no file, so it does not let a repeated request undo a revert."""
 
 import json
+import os
+import time
 from contextlib import nullcontext
 from unittest.mock import patch
 
@@ -103,3 +105,27 @@ async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deploym
         write_manifest(tmp_path / "data/hour-1")
         with pytest.raises(ApiError, match="was cancelled"):
             await operations.submit_retrain(term, deployment.config.snapshots, retrain)
+
+
+@pytest.mark.parametrize("has_new_file", [False, True])
+async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, has_new_file):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    write_manifest(directory := tmp_path / "data/hour-2")
+    manifest = json.loads((directory / "_manifest.json").read_text())
+    manifest["shards"][0]["revision"] = "earlier"
+    (directory / "_manifest.json").write_text(json.dumps(manifest))
+    async with run_idle_leader(deployment.config) as term:
+        await submit_snapshot(term, deployment, "hour-1")
+        first_version = await publish_active_retrain(term)
+        retrain_id = await submit_snapshot(term, deployment, "hour-2")
+        with patch("detnewton.nodes.coordinator.term.RequestIdentity", return_value=UNSET):
+            await publish_active_retrain(term, label="label")
+        term.queue.records[retrain_id] = replace(term.queue.records[retrain_id], request_id="")
+        await operations.revert_model(term, first_version, term.queue.control.revision)
+        if has_new_file:
+            os.utime(next(directory.rglob("*.parquet")), (time.time() + 1,) * 2)
+        (directory / "_manifest.json").unlink()
+        write_manifest(directory)
+        with nullcontext() if has_new_file else pytest.raises(ApiError, match="may only have been rewritten"):
+            assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids

@@ -12,8 +12,9 @@ from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, decod
 from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.verdicts.ledger import Verdict
-from tests.coordinator.idle_leader import run_idle_leader
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 def copy_queue(queue):
@@ -163,3 +164,45 @@ async def test_later_copy_without_a_failure_replaces_the_verdicts_and_rates(depl
     save_copy(archived)
     model = (await recover_queue(deployment, stored, archived)).control.get_model("default")
     assert (model.verdicts, model.stated_rates) == ({}, rates)
+
+
+async def test_waiting_resubmission_after_a_rejection_stays_queued(deployment):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
+    archived = copy_queue(stored)
+    listed = replace(retrain, spec=replace(retrain.spec, listing_digest="files"))
+    rejected_id = archived.submit(listed, 2.0, 0, origin=archived.records[retrain_id])
+    archived.resolve(retrain_id, rejected_id, {})
+    archived.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="worse loss"), 3.0)
+    assert archived.submit(retrain, 4.0, 0, "no marker") == retrain_id
+    queue = await recover_queue(deployment, stored, archived)
+    assert (queue.control.waiting_ids, queue.control.get_model("default").last_retrain_id) == (
+        [retrain_id],
+        rejected_id,
+    )
+
+
+def test_copy_whose_due_retrain_is_unfinished_is_newer():
+    queue = RetrainQueue(ControlState(), {})
+    queue.control.schedule.fired_due_times = [3600.0]
+    stale = save_copy(queue)
+    queue.control.schedule.fired_due_times = [3600.0, 7200.0]
+    queue.control.schedule.last_retrain_id = queue.submit(build_input("hour-2"), 7200.0, 0, "no marker")
+    current = save_copy(queue)
+    assert stale.firings and not current.firings and current.is_newer_than(stale)
+
+
+@expect_known_issue("a recovery does not compare a waiting request with the published outcome's request")
+async def test_unlisted_id_resolves_to_the_retrain_that_was_published_later(deployment):
+    deployment.write_snapshot("hour-1")
+    async with run_idle_leader(deployment.config) as term:
+        published_id = await submit_snapshot(term, deployment, "hour-1")
+        retrain, stored = term.queue.submitted_inputs[published_id], RetrainQueue(ControlState(), {})
+        await publish_active_retrain(term)
+        unlisted = replace(retrain, spec=replace(retrain.spec, listing_digest="", window_digest=""))
+        waiting_id = stored.submit(unlisted, 1.0, 0, "no marker")
+        async with term.lock_queue() as queue:
+            queue.control, queue.records = stored.control, stored.records
+        await reconcile_queue(term, deployment.config)
+        record = term.queue.records[waiting_id]
+    check_expectation(record.resolved_id == published_id, record.reason)

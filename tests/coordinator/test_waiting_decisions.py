@@ -5,12 +5,15 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
+from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 @pytest.fixture
@@ -95,3 +98,47 @@ def test_revert_keeps_the_order_of_a_due_retrain_that_was_also_requested(queue):
     assert queue.submit(build_input("hour-00"), 86401.0, 1, "no marker") == waiting_id
     queue.republish(queue.records[source_id], 2, 86402.0)
     assert queue.control.waiting_ids == [waiting_id] and queue.records[waiting_id].allows_older
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_second_cancellation_of_an_id_ends_its_waiting_resubmission(queue, is_delayed):
+    listed_id = queue.submit(listed := add_listing(unlisted := build_input("hour-2")), 0.0, 0)
+    queue.cancel(listed_id, None, 1.0)
+    earlier_revision = queue.control.revision
+    waiting_id = queue.submit(replace(unlisted, revision=earlier_revision), 2.0, 0, "no marker")
+    queue.confirm_cancellation(queue.records[listed_id], earlier_revision if is_delayed else queue.control.revision)
+    with suppress(ApiError):
+        queue.submit(listed, 3.0, 0, origin=queue.records[waiting_id])
+    assert queue.control.runnable_ids == ([listed_id] if is_delayed else [])
+
+
+async def test_delayed_revert_does_not_undo_a_later_allow_older(deployment):
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-1", "hour-2", "hour-3"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name)
+            versions.append(await publish_active_retrain(term))
+        earlier_revision = term.queue.control.revision
+        await submit_snapshot(term, deployment, "hour-2", allows_older=True)
+        with pytest.raises(ApiError, match="has been submitted"):
+            await operations.revert_model(term, versions[0], earlier_revision)
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+
+
+@expect_known_issue("a request that merges into a waiting retrain is checked only if it adds a permission")
+def test_plain_repetition_after_a_cancellation_is_refused_at_once(queue):
+    listed_id = queue.submit(add_listing(unlisted := build_input("hour-2")), 0.0, 0)
+    queue.submit(unlisted, 1.0, 0, "no marker")
+    queue.cancel(listed_id, queue.control.revision, 2.0)
+    with suppress(ApiError):
+        check_expectation(not queue.submit(unlisted, 3.0, 0, "no marker"), "it is accepted")
+
+
+@expect_known_issue("only the newest name that has been in service is compared")
+def test_revert_keeps_the_allow_older_of_a_skipped_snapshot(queue):
+    for snapshot in ("hour-1", "hour-3"):
+        queue.finish(queue.submit(build_input(snapshot), 0.0, 0), PUBLISHED, 0.0)
+    waiting_id = queue.submit(build_input("hour-2", allows_older=True), 1.0, 2, "no marker")
+    queue.republish(queue.records[build_input("hour-1").spec.compute_id()], 3, 2.0)
+    check_expectation(queue.records[waiting_id].allows_older, "it is withdrawn")

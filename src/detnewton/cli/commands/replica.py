@@ -46,6 +46,8 @@ def replace_replica(arguments: argparse.Namespace) -> None:
         issue_credentials(config.security.directory, replicas={coordinator.name: get_certificate_hosts(coordinator)})
     directory = CredentialLayout(config.security.directory).get_replica_directory(coordinator.name)
     print_progress(f"copy {path}, ca.crt and {directory} to {coordinator.url}, and start `detnewton coordinator` there")
+    if arguments.address and coordinator.etcd_listen_url:
+        print_progress(f"etcd_listen_url is still {coordinator.etcd_listen_url}: edit it first if the move changes it")
     if arguments.address:
         print_progress("then give the other nodes the new configuration, and restart them one at a time")
 

@@ -303,8 +303,9 @@ class Admission:
     def is_confirmation(self, unfinished: RetrainRecord) -> bool:
         """Return whether a client repeats `unfinished`, and knew of its last submission and cancellation."""
         cancelled = self.find_cancelled_retrain()
-        change_revision = max(unfinished.last_request_revision, cancelled.cancelled_revision if cancelled else 0)
-        return self.is_operator_request() and is_new_write(self.retrain.revision, change_revision)
+        revisions = [unfinished.last_request_revision, cancelled.cancelled_revision if cancelled else 0]
+        revisions += [r.late_cancellation_revision for r in self.history if r.request_id == unfinished.request_id]
+        return self.is_operator_request() and is_new_write(self.retrain.revision, max(revisions))
 
     def has_other_change_times(self) -> bool:
         """Return whether a file of `previous` may have been replaced by one of equal size and modification time."""
@@ -344,6 +345,8 @@ class Admission:
             cancelled = self.find_cancelled_retrain()
             if cancelled and cancelled.cancelled_revision > self.record.last_request_revision:
                 raise ApiError(ErrorCode.CONFLICT, f"the same request was cancelled as retrain {cancelled.id}")
+            if self.previous and self.previous.late_cancellation_revision > self.record.last_request_revision:
+                raise ApiError(ErrorCode.CONFLICT, f"the same request was cancelled as retrain {self.previous.id}")
         elif self.retrain.revision is not None:
             change_revision, change = max(self._list_undone_changes())
             require_revision(self.retrain.revision, change_revision, self.current_revision, change)

@@ -27,7 +27,7 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.identity import adopt_issued_id, read_expired_record, reserve_requested_labels
 from detnewton.nodes.coordinator.problems import describe_label_mismatch
-from detnewton.nodes.coordinator.queue import QueueFullError, derive_follow_up
+from detnewton.nodes.coordinator.queue import QueueFullError, derive_follow_up, may_repeat_publication
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, is_plain_pause
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError, IncompleteSnapshotError
@@ -333,7 +333,8 @@ def _check_republication_revision(term: LeaderTerm, entry: Entry, revision: int 
         require_revision(revision, control.get_model(entry.model_name).service_revision, control.revision, change)
         snapshot = entry.decode_model().snapshot
         for record in term.queue.list_unfinished_publishing(entry.model_name):
-            if is_older(record.snapshot, snapshot):  # The publication would supersede it.
+            # The publication would supersede it, or could end it as a repetition that its `allows_older` permits.
+            if is_older(record.snapshot, snapshot) or may_repeat_publication(record, control.get_model(record.model)):
                 change = f"retrain {record.id} has been submitted"
                 require_revision(revision, record.last_request_revision, control.revision, change)
     elif published is not None and published.version > entry.version:

@@ -236,7 +236,7 @@ class RetrainQueue:
             if is_decision:
                 model.decision_revision = model.confirmation_revision
                 for record in self._list_publishing(self.control.waiting_ids, source.model):
-                    if is_new_write(revision, record.last_request_revision) and _may_repeat_publication(record, model):
+                    if is_new_write(revision, record.last_request_revision) and may_repeat_publication(record, model):
                         self._put_record(replace(record, allows_older=False))
             remove_verdict(self.control, source)
             store_rate(self.control, source)
@@ -428,7 +428,10 @@ class RetrainQueue:
 
     def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
         """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
-        if not is_new_write(revision, max(failed.last_request_revision, failed.last_cancellation_revision)):
+        waiting = (self.records[retrain_id] for retrain_id in self.control.waiting_ids)
+        requests = [failed, *(record for record in waiting if record.request_id == failed.request_id)]
+        request_revision = max(record.last_request_revision for record in requests)
+        if not is_new_write(revision, max(request_revision, failed.last_cancellation_revision)):
             return
         stored = self.records.get(failed.id)
         if stored and stored.is_scheduled and stored.is_withdrawn and stored.superseding_snapshot is None:
@@ -633,7 +636,7 @@ class RetrainQueue:
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
                 self._restart(record, restart_reason, version)
-            elif record.id in self.control.waiting_ids and _may_repeat_publication(record, model):
+            elif record.id in self.control.waiting_ids and may_repeat_publication(record, model):
                 self._put_record(replace(record, allows_older=False))  # Its files may be those of a replaced model.
         active = self.get_active()
         if active and not active.publish and active.model == source.model and active.round_count == 0:
@@ -692,10 +695,10 @@ def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> boo
     return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
 
 
-def _may_repeat_publication(waiting: RetrainRecord, model: ModelRecord) -> bool:
+def may_repeat_publication(unfinished: RetrainRecord, model: ModelRecord) -> bool:
     """The `allows_older` of a due retrain only orders wrapping names, also once a request has merged into it."""
-    is_due = waiting.is_scheduled or waiting.name_cycle is not None
-    return waiting.allows_older and not is_due and not is_older(model.newest_snapshot, waiting.snapshot)
+    is_due = unfinished.is_scheduled or unfinished.name_cycle is not None
+    return unfinished.allows_older and not is_due and not is_older(model.newest_snapshot, unfinished.snapshot)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:

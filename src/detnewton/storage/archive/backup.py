@@ -114,7 +114,9 @@ def _build_gap_entries(target: VersionIndex, minimum_version: int, copies_all: b
     """
     parent = target.read_resolved_entry(target.state.version)
     published_versions = [state.published_version for state in parent.entry.models.values()]
-    copied_versions = [version for version in published_versions if copies_all or version < minimum_version]
+    # Below the backup's own version, readers may have seen another model as `minimum_version` itself.
+    last_version = minimum_version if minimum_version < parent.entry.version else minimum_version - 1
+    copied_versions = [version for version in published_versions if copies_all or version <= last_version]
     published = [target.read_entry(version).entry for version in copied_versions if version > 0]
     sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
     sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
