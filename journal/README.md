@@ -136,11 +136,16 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
 - [A disk that is lost while another replica rejoins stops the cluster (open)](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
+- [An emptied replica can copy a history that precedes a restore (open)](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
 - [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
+- [A forced recovery ended the resubmission of a rejected hour](forced-recovery-ends-resubmission-after-rejection.md)
+- [After a forced recovery, a published retrain's first id answers `failed` (open)](forced-recovery-fails-published-alias.md)
 - [After a forced recovery, a rejected retrain's first id answered `failed`](forced-recovery-fails-rejected-alias.md)
+- [A forced recovery ran a cancelled retrain while a due retrain waited](forced-recovery-ignores-copy-while-schedule-waits.md)
+- [A forced recovery discarded the archive's newer sampling rates and verdicts](forced-recovery-ignores-newer-rates.md)
 - [A forced recovery published a cancelled retrain](forced-recovery-publishes-cancelled-retrain.md)
 - [A single replica with a full disk was ready until a write failed](full-disk-is-ready-until-write-fails.md)
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
@@ -154,12 +159,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
-- [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
+- [A damaged entry was repaired from another history (partly open)](repair-takes-entry-of-other-history.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
+- [`replica replace --address` keeps `etcd_listen_url` (partly open)](replica-replace-keeps-etcd-listen-url.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
+- [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
@@ -204,7 +211,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restored replica briefly answered the configured schedule instead of the pause](restored-replica-answers-configured-schedule.md)
 - [A preempted retrain ended every leader's term](resumed-retrain-depends-on-expired-blob.md)
 - [After a restore, a revert deleted a stated sampling rate](revert-after-restore-forgets-sampling-rate.md)
+- [`backup --skip-damaged` of several disks copied an abandoned history](salvage-takes-other-history.md)
 - [A second restore lowered the published version](second-restore-lowers-published-version.md)
+- [A second restore served another model under a version that readers had](second-restore-reuses-published-version.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
 - [Steps replayed only with the leader's BLAS](wide-lasso-step-fails-replay.md)
 
@@ -323,10 +332,12 @@ The [manual](../README.md#documentation) describes the present product.
 - [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
 - [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
+- [A float16 vector beside Python integers is truncated (open)](float16-vector-beside-integers-is-truncated.md)
 - [A float32 category above 2^24 scored as unseen in a CSV file (partly open)](float32-category-differs-in-csv.md)
 - [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
 - [Two float64 values with one float32 text became one category (open)](float64-values-share-a-float32-text.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
+- [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
 - [Ordinary decimals in a vector got no alias (partly open)](ordinary-decimal-elements-get-no-alias.md)
@@ -337,7 +348,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
-- [`Model` refused a single row whose vector has decimals or booleans (partly open)](single-row-with-decimal-vector-is-refused.md)
+- [A single vector of missing elements counts as several rows (open)](single-row-of-missing-elements-counts-as-rows.md)
+- [`Model` refuses a single row whose vector has decimals or booleans (open)](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export (partly open)](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
@@ -371,6 +383,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed request for hour-23 replaces a later request's hour-00 (open)](delayed-request-replaces-wrapped-hour.md)
 - [A delayed request replaced a partial model after a second revert to it](delayed-request-undoes-confirmed-revert.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
+- [A delayed revert undid a later request with `allow_older`](delayed-revert-undoes-later-allow-older.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [A deleted schedule's cycle refuses a counter that skips half of it (open)](deleted-schedule-refuses-skipping-counter.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
@@ -411,8 +424,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
 - [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
-- [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
+- [A request that followed a cancellation failed as cancelled (partly open)](repetition-after-cancellation-fails.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
+- [A repeated request replaces its own complete model with a partial one (open)](repetition-replaces-complete-shortened-window.md)
 - [A follow-up that gets a new id and loses coverage is not repeated (partly open)](replaced-follow-up-ends-chain.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
@@ -420,6 +434,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
 - [A revert silently ended a request for corrected files (partly open)](revert-ends-corrected-request.md)
 - [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
+- [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
@@ -436,6 +451,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A schedule took an advertiser's id for a date](schedule-takes-identifier-for-date.md)
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
+- [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [The window of `train` stopped at some date directories (partly open)](train-window-stops-at-date-directories.md)
 - [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
@@ -460,7 +476,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
-- [An automatic follow-up kept the verdicts of the partial retrain](follow-up-keeps-partial-verdicts.md)
+- [A cluster's first window of two keeps an inverted hour (open)](first-window-of-two-keeps-inverted-hour.md)
+- [An automatic follow-up keeps the verdicts of the partial retrain (open)](follow-up-keeps-partial-verdicts.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)

@@ -10,5 +10,5 @@
 
 **Tests.** `tests/coordinator/test_added_manifests.py`.
 
-**Cost and limits.** A manifest that replaces another is still a correction, since its hashes or its `revision` may announce one. That includes
-rewriting a manifest of an older format. So is a first one if the replicas cannot list every shard.
+**Cost and limits.** A manifest that replaces another is still a correction, since its hashes or its `revision` may announce one. An earlier release's
+retrain [is an exception](rewritten-manifest-lets-repetition-undo-revert.md). So is a first one if the replicas cannot list every shard.

@@ -1,4 +1,4 @@
-# A damaged entry was repaired from another history
+# A damaged entry was repaired from another history (partly open)
 
 **Found by** a model that wrote none of the code, testing recovery procedures.
 
@@ -8,6 +8,11 @@
 
 **Fix.** The digest comes from the entry's child, or from the index state. If the child is damaged too, a later intact entry gives the digest that the peer's chain must have.
 
-**Test.** `test_entry_is_repaired_only_from_the_same_history` in `tests/history/test_repair.py`.
+A first version needed the peer's entry of exactly that version, and so refused a repair if every replica had lost it. Its child now suffices.
+
+**Open.** An entry that was wrongly repaired earlier stays, because reads and the scrub check no parent digest.
+
+**Tests.** `test_entry_is_repaired_only_from_the_same_history`, `test_entry_is_repaired_although_no_replica_has_its_child` and the expected failure
+`test_stored_entry_of_another_history_is_replaced` in `tests/history/test_repair.py`.
 
 **Cost.** One more local read for each repair. If consecutive entries are damaged, the peer needs an intact entry at or above the last of them.

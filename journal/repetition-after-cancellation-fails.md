@@ -1,4 +1,4 @@
-# A request that followed a cancellation failed as cancelled
+# A request that followed a cancellation failed as cancelled (partly open)
 
 **Found by** a model that wrote none of the code, testing requests on real processes.
 
@@ -12,3 +12,6 @@ Once the files appeared, it failed as cancelled.
 **Test.** `test_repetition_outlasts_a_cancellation_only_if_it_was_sent_after_it` in `tests/coordinator/test_waiting_decisions.py`.
 
 **Cost.** None.
+
+**Open.** Without a revision, the request still gets 200 and fails later, where the manual promises a 409 at once.
+`test_plain_repetition_after_a_cancellation_is_refused_at_once` is an expected failure.

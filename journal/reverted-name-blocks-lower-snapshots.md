@@ -7,6 +7,9 @@
 **Cause.** Discovery returns only the highest complete name, and [skips one that has been in service](schedule-skips-reused-name.md).
 
 **Fix.** `status` names the skipped snapshot and the one to delete. The schedule does not submit it, because a late backfill below a reverted hour looks the same.
+The first version missed a snapshot that the schedule itself had submitted, because the search does not return that one.
+
+**Open.** A snapshot that was marked before the revert is not reported. `test_discovery_after_a_revert` has that expected failure.
 
 **Test.** `test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted` in `tests/coordinator/test_withdrawn_discovery.py`.
 

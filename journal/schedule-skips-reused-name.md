@@ -16,4 +16,7 @@ If the skipped name has a new marker, `status` asks for a request.
 
 **Test.** `tests/coordinator/test_withdrawn_discovery.py`.
 
-**Cost.** New files under that name still need a request. If the log is unreadable, only `newest_snapshot` is skipped.
+**Open.** Once a retrain has followed the revert, a reverted hour below a deleted newer one is submitted again if its settings or modification times differ.
+`test_discovery_after_a_revert` has the expected failures.
+
+**Cost.** New files under a skipped name need a request. So does the next snapshot of a restarted series after an override, a promotion or an upgrade. If the log is unreadable, only `newest_snapshot` is skipped.

@@ -8,7 +8,8 @@ rejection, which published a model of inverted labels. The sampling rates were t
 **Cause.** `ScheduleCopy.is_newer_than` inferred an order from the content, which does not only grow: `last_failure_time` returns to 0 when a failure is resolved.
 [Applying the archive's failures](forced-recovery-publishes-cancelled-retrain.md) made the wrong order matter in forced recoveries too.
 
-**Fix.** The stored state counts its saves, and the copy has that count. A restore continues it. Copies without a count are still ordered by their content.
+**Fix.** The stored state counts its saves, and the copy has that count. A restore continues it. A copy without a count is older than one with a count,
+and two without one are ordered by their content.
 
 **Test.** `test_copy_that_follows_a_resolved_rejection_is_newer` in `tests/coordinator/test_archived_failures.py`.
 

@@ -1,0 +1,13 @@
+# `Model` scored the masked elements of a vector
+
+**Found by** a model that wrote none of the code, testing scoring.
+
+**Symptom.** A masked matrix, or a list of masked rows, scored 0.9642 instead of 0.8401. Masked scalar columns were right.
+
+**Cause.** `convert_to_elements` dropped the mask.
+
+**Fix.** A masked element becomes NaN, and so is missing.
+
+**Test.** `test_masked_element_is_missing` in `tests/data/test_vectors.py`.
+
+**Cost.** One copy of a masked array.

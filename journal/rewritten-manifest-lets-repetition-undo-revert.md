@@ -1,0 +1,13 @@
+# The upgrade's new manifests let a repeated request undo a revert
+
+**Found by** a model that wrote none of the code, testing upgrades.
+
+**Symptom.** Release 0.3.0 published two hours with manifests, and one was reverted. After the upgrade's `manifest --write`, repeating its request published it again. No data file had changed.
+
+**Cause.** The retrain's id covers the former manifest, which is gone, so the files counted as corrected.
+
+**Fix.** If an earlier release's retrain of the same settings was replaced by an operator, and no file of the snapshot is newer than it, a request with a manifest needs `allow_older`.
+
+**Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
+
+**Cost.** A real correction of such a retrain needs `--allow-older` too if it leaves the newest snapshot without a newer file.

@@ -1,0 +1,13 @@
+# The stored state of a disk from before a restore replaced the current one
+
+**Found by** a model that wrote none of the code, testing [the save count](stale-schedule-copy-replaces-newer.md).
+
+**Symptom.** After a rebuild or a forced recovery with such a disk among the peers, a confirmed pause was undone. With the save count, a rejection and a sampling rate were lost too.
+
+**Cause.** A restore rewinds the revision and the count, and `copy_entries` compared them across histories.
+
+**Fix.** A peer's copy counts only if its entries continue the local chain, or its head is on that chain.
+
+**Test.** `test_schedules_are_adopted_only_from_the_same_history` in `tests/history/test_repair.py`.
+
+**Cost.** One more request to each peer in a catch-up. A disk that saved no version after the backup still counts as the same history.
