@@ -166,7 +166,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
-- [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
+- [The stored state of a disk from before a restore replaced the current one (partly open)](schedule-copy-of-other-history-wins.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
@@ -211,7 +211,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restored replica briefly answered the configured schedule instead of the pause](restored-replica-answers-configured-schedule.md)
 - [A preempted retrain ended every leader's term](resumed-retrain-depends-on-expired-blob.md)
 - [After a restore, a revert deleted a stated sampling rate](revert-after-restore-forgets-sampling-rate.md)
-- [`backup --skip-damaged` of several disks copied an abandoned history](salvage-takes-other-history.md)
+- [`backup --skip-damaged` of several disks copied an abandoned history (partly open)](salvage-takes-other-history.md)
 - [A second restore lowered the published version](second-restore-lowers-published-version.md)
 - [A second restore served another model under a version that readers had](second-restore-reuses-published-version.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
@@ -451,10 +451,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [A schedule took an advertiser's id for a date](schedule-takes-identifier-for-date.md)
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
-- [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
+- [An id was published after its second cancellation had succeeded (partly open)](second-cancellation-is-ignored.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [The window of `train` stopped at some date directories (partly open)](train-window-stops-at-date-directories.md)
-- [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
+- [A waiting request with `allow_older` undid a later revert (partly open)](waiting-allow-older-undoes-revert.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 

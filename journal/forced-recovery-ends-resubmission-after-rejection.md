@@ -6,8 +6,10 @@
 
 **Cause.** A recovery ends the queued retrains of the archived failure's request. Only a cancellation was exempt if the request had been queued again.
 
-**Fix.** The copy of any failure whose request waits again omits its `request_id`, so the failure is restored, and ends nothing else.
+**Failed attempt.** The copy omitted the `request_id` of a failure whose request waited again. A resubmission whose files are listed has another id, and was still ended.
 
-**Test.** `test_waiting_resubmission_after_a_rejection_stays_queued` in `tests/coordinator/test_archived_failures.py`.
+**Fix.** Only a cancellation ends them. After another failure the request stays queued, and its listing leads to that failure or to the repaired files.
 
-**Cost.** None.
+**Test.** `test_resubmission_after_a_rejection_stays_queued` in `tests/coordinator/test_archived_failures.py`.
+
+**Cost.** If the rejected snapshot has been deleted, the recovered request waits for it until it is cancelled or superseded.

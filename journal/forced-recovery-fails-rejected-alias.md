@@ -5,6 +5,7 @@ Found by a model that wrote none of the code, testing [an earlier fix](forced-re
 
 **Cause.** `_adopt_archived_model` withdrew the recovered record of that id.
 
-**Fix.** It makes the id an alias of the rejected retrain, at the cost of one more read of the store during a recovery.
+**Fix.** The record stays queued, and its listing makes the id an alias of the rejected retrain. Making it one at once
+[ended resubmissions](forced-recovery-ends-resubmission-after-rejection.md).
 
 **Test.** `test_unlisted_id_resolves_to_the_archived_rejection` in `tests/coordinator/test_archived_failures.py`.

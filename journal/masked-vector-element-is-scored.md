@@ -6,7 +6,7 @@
 
 **Cause.** `convert_to_elements` dropped the mask.
 
-**Fix.** A masked element becomes NaN, and so is missing.
+**Fix.** A masked element is missing. A first version cast every masked array to floats, and so refused masked text.
 
 **Test.** `test_masked_element_is_missing` in `tests/data/test_vectors.py`.
 

@@ -10,7 +10,8 @@
 
 A first version needed the peer's entry of exactly that version, and so refused a repair if every replica had lost it. Its child now suffices.
 
-**Open.** An entry that was wrongly repaired earlier stays, because reads and the scrub check no parent digest.
+**Open.** An entry that was wrongly repaired earlier stays, because reads and the scrub check no parent digest. A repair is still refused if every peer has
+lost both entries that have the known digest, for which `test_entry_is_repaired_despite_overlapping_damage` is an expected failure.
 
 **Tests.** `test_entry_is_repaired_only_from_the_same_history`, `test_entry_is_repaired_although_no_replica_has_its_child` and the expected failure
 `test_stored_entry_of_another_history_is_replaced` in `tests/history/test_repair.py`.

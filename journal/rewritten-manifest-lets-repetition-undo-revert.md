@@ -6,8 +6,9 @@
 
 **Cause.** The retrain's id covers the former manifest, which is gone, so the files counted as corrected.
 
-**Fix.** If an earlier release's retrain of the same settings was replaced by an operator, and no file of the snapshot is newer than it, a request with a manifest needs `allow_older`.
+**Fix.** If an earlier release's retrain of the same settings has been replaced, and no file of its window is newer than it, a request with a manifest needs `allow_older`.
+A first version compared only six settings and the newest snapshot, so it refused corrections, and it missed a rollback with `allow_older`.
 
 **Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
 
-**Cost.** A real correction of such a retrain needs `--allow-older` too if it leaves the newest snapshot without a newer file.
+**Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, or if the record has expired and the request changes a setting that the model does not state.

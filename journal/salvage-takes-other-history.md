@@ -1,4 +1,4 @@
-# `backup --skip-damaged` of several disks copied an abandoned history
+# `backup --skip-damaged` of several disks copied an abandoned history (partly open)
 
 **Found by** a model that wrote none of the code, testing recovery procedures.
 
@@ -10,4 +10,5 @@
 
 **Test.** `test_salvage_does_not_follow_a_shorter_history` in `tests/history/test_repair.py`.
 
-**Cost.** One read for each disk. If the entry that has that digest is damaged too, the comparison is not made.
+**Cost.** One read for each disk. If the entry that has that digest is damaged too, the comparison is not made, and the bug remains.
+`test_salvage_with_two_damaged_entries_does_not_follow_a_shorter_history` is that expected failure.

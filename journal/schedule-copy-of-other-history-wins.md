@@ -1,4 +1,4 @@
-# The stored state of a disk from before a restore replaced the current one
+# The stored state of a disk from before a restore replaced the current one (partly open)
 
 **Found by** a model that wrote none of the code, testing [the save count](stale-schedule-copy-replaces-newer.md).
 
@@ -6,8 +6,12 @@
 
 **Cause.** A restore rewinds the revision and the count, and `copy_entries` compared them across histories.
 
-**Fix.** A peer's copy counts only if its entries continue the local chain, or its head is on that chain.
+**Fix.** A peer's copy counts only if its entries continue the local chain, or its head is on that chain. A peer that is behind counts only for a later change of a schedule,
+because a tester showed that a disk that had saved no version after the backup still won by its count.
 
 **Test.** `test_schedules_are_adopted_only_from_the_same_history` in `tests/history/test_repair.py`.
 
-**Cost.** One more request to each peer in a catch-up. A disk that saved no version after the backup still counts as the same history.
+**Open.** Such a disk can still win a forced recovery, since it keeps its own copy while it catches up. Always taking the copy of a peer that is ahead would
+replace a running replica's confirmed one by an older one. `test_disk_that_precedes_a_restore_gives_up_its_schedules` is an expected failure.
+
+**Cost.** One more request to each peer in a catch-up. A change of a schedule on such a disk still counts as later.

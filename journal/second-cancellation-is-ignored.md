@@ -1,4 +1,4 @@
-# An id was published after its second cancellation had succeeded
+# An id was published after its second cancellation had succeeded (partly open)
 
 **Found by** a model that wrote none of the code, testing requests on real processes.
 
@@ -11,3 +11,5 @@
 **Test.** `test_second_cancellation_of_an_id_ends_its_waiting_resubmission` in `tests/coordinator/test_waiting_decisions.py`.
 
 **Cost.** None.
+
+**Open.** After a first manifest, the resubmission has another id, and continues. `test_second_cancellation_ends_a_resubmission_with_a_first_manifest` is an expected failure.

@@ -16,7 +16,7 @@ a restore still changes nothing. The backup cannot distinguish that from a secon
 
 ## Test
 
-`test_restore_republishes_each_model_below_the_minimum_version` in `tests/history/test_backup.py`.
+`test_restore_republishes_each_model_up_to_the_minimum_version` in `tests/history/test_backup.py`.
 
 ## Cost
 

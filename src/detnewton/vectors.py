@@ -116,9 +116,11 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
 
 
 def _fill_masked(values: Any) -> Any:
-    """Return a masked array with NaN for its masked elements. A float keeps its type, which spells its category."""
-    if not np.ma.is_masked(values):
+    """Return a masked array with its masked elements missing. A float keeps its type, which spells its category."""
+    if not (np.ma.isMaskedArray(values) and np.ma.is_masked(values)):
         return values
+    if values.dtype.kind not in "fiub":
+        return np.where(values.mask, np.array(None), values.data)
     return np.ma.filled(values if values.dtype.kind == "f" else values.astype(float), np.nan)
 
 

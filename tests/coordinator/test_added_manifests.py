@@ -107,8 +107,8 @@ async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deploym
             await operations.submit_retrain(term, deployment.config.snapshots, retrain)
 
 
-@pytest.mark.parametrize("has_new_file", [False, True])
-async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, has_new_file):
+@pytest.mark.parametrize("change", [None, "file", "settings", "rollback"])
+async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, change):
     for name in ("hour-1", "hour-2"):
         deployment.write_snapshot(name)
     write_manifest(directory := tmp_path / "data/hour-2")
@@ -122,10 +122,16 @@ async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release
         with patch("detnewton.nodes.coordinator.term.RequestIdentity", return_value=UNSET):
             await publish_active_retrain(term, label="label")
         term.queue.records[retrain_id] = replace(term.queue.records[retrain_id], request_id="")
-        await operations.revert_model(term, first_version, term.queue.control.revision)
-        if has_new_file:
+        if change == "rollback":
+            await submit_snapshot(term, deployment, "hour-1", allows_older=True)
+            await publish_active_retrain(term)
+        else:
+            await operations.revert_model(term, first_version, term.queue.control.revision)
+        if change == "file":
             os.utime(next(directory.rglob("*.parquet")), (time.time() + 1,) * 2)
         (directory / "_manifest.json").unlink()
         write_manifest(directory)
-        with nullcontext() if has_new_file else pytest.raises(ApiError, match="may only have been rewritten"):
-            assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids
+        settings = {"negative_sampling_rate": 0.5} if change == "settings" else {}
+        is_correction = change in ("file", "settings")
+        with nullcontext() if is_correction else pytest.raises(ApiError, match="may only have been rewritten"):
+            assert [await submit_snapshot(term, deployment, "hour-2", **settings)] == term.queue.control.runnable_ids

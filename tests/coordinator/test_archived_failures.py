@@ -122,16 +122,22 @@ async def test_resubmission_after_a_cancellation_stays_queued(deployment, listin
 
 
 async def test_unlisted_id_resolves_to_the_archived_rejection(deployment):
-    stored = RetrainQueue(ControlState(), {})
-    retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
-    archived = copy_queue(stored)
-    listed = replace(retrain, spec=replace(retrain.spec, listing_digest="files"))
-    rejected_id = archived.submit(listed, 2.0, 0, origin=archived.records[retrain_id])
-    archived.resolve(retrain_id, rejected_id, {})
-    archived.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="worse loss"), 3.0)
-    queue = await recover_queue(deployment, stored, archived)
-    assert queue.records[retrain_id].resolved_id == rejected_id
-    assert queue.records[rejected_id].reason == "worse loss" and not queue.list_unfinished()
+    deployment.write_snapshot("hour-1")
+    async with run_idle_leader(deployment.config) as term:
+        rejected_id = await submit_snapshot(term, deployment, "hour-1")
+        listed, stored = term.queue.submitted_inputs[rejected_id], RetrainQueue(ControlState(), {})
+        await publish_active_retrain(term, RetrainState.REJECTED)
+        unlisted = replace(listed, spec=replace(listed.spec, listing_digest="", window_digest=""))
+        waiting_id, codec = stored.submit(unlisted, 1.0, 0, "no marker"), ControlScheduleCodec()
+        schedules = codec.extract_schedules(encode_stored(term.queue.control))
+        control = decode_stored(codec.insert_schedules(encode_stored(stored.control), schedules), ControlState)
+        async with term.lock_queue() as queue:
+            queue.control, queue.records = control, stored.records
+        await reconcile_queue(term, deployment.config)
+        queue = term.queue
+        assert not queue.records[waiting_id].is_finished
+        assert queue.submit(listed, time.time(), 1, origin=queue.records[waiting_id]) == rejected_id
+        assert queue.records[rejected_id].state == RetrainState.REJECTED and not queue.control.runnable_ids
 
 
 def save_copy(queue):
@@ -166,7 +172,8 @@ async def test_later_copy_without_a_failure_replaces_the_verdicts_and_rates(depl
     assert (model.verdicts, model.stated_rates) == ({}, rates)
 
 
-async def test_waiting_resubmission_after_a_rejection_stays_queued(deployment):
+@pytest.mark.parametrize("is_listed", [False, True])
+async def test_resubmission_after_a_rejection_stays_queued(deployment, is_listed):
     stored = RetrainQueue(ControlState(), {})
     retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
     archived = copy_queue(stored)
@@ -174,7 +181,10 @@ async def test_waiting_resubmission_after_a_rejection_stays_queued(deployment):
     rejected_id = archived.submit(listed, 2.0, 0, origin=archived.records[retrain_id])
     archived.resolve(retrain_id, rejected_id, {})
     archived.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="worse loss"), 3.0)
-    assert archived.submit(retrain, 4.0, 0, "no marker") == retrain_id
+    if is_listed:
+        archived.submit(replace(retrain, spec=replace(retrain.spec, listing_digest="repaired")), 4.0, 0)
+    else:
+        archived.submit(retrain, 4.0, 0, "no marker")
     queue = await recover_queue(deployment, stored, archived)
     assert (queue.control.waiting_ids, queue.control.get_model("default").last_retrain_id) == (
         [retrain_id],

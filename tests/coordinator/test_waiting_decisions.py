@@ -142,3 +142,40 @@ def test_revert_keeps_the_allow_older_of_a_skipped_snapshot(queue):
     waiting_id = queue.submit(build_input("hour-2", allows_older=True), 1.0, 2, "no marker")
     queue.republish(queue.records[build_input("hour-1").spec.compute_id()], 3, 2.0)
     check_expectation(queue.records[waiting_id].allows_older, "it is withdrawn")
+
+
+@expect_known_issue("a request that merges into a due retrain takes the schedule's allows_older for its own")
+def test_request_that_merges_into_a_due_retrain_does_not_undo_a_revert(queue):
+    retrain_ids = []
+    for snapshot in ("hour-01", "hour-02"):
+        retrain_ids.append(queue.submit(add_listing(build_input(snapshot)), 7200.0, 0))
+        queue.finish(retrain_ids[-1], PUBLISHED, 7200.0)
+    cycle = NameCycle(pattern="hour-%H", interval_seconds=3600, named_at=7200.0)
+    due = replace(build_input("hour-02", allows_older=True), is_scheduled=True, name_cycle=cycle)
+    waiting_id = queue.submit(due, 7201.0, 2, "no marker")
+    assert queue.submit(build_input("hour-02"), 7202.0, 2, "no marker") == waiting_id
+    queue.republish(queue.records[retrain_ids[0]], 3, 7203.0)
+    published = PublishedModel(retrain_id=retrain_ids[0], snapshot="hour-01", is_republished=True)
+    queue.submit(add_listing(due), 7204.0, 3, published=published, origin=queue.records[waiting_id])
+    check_expectation(not queue.control.runnable_ids, "it runs again")
+
+
+@expect_known_issue("a repeated revert examines only waiting retrains")
+def test_repeated_revert_ends_a_runnable_repetition(queue):
+    for snapshot in ("hour-2", "hour-1"):
+        queue.finish(source_id := queue.submit(add_listing(build_input(snapshot)), 0.0, 0), PUBLISHED, 0.0)
+    published = PublishedModel(retrain_id=source_id, snapshot="hour-1", is_republished=True)
+    repetition = replace(add_listing(build_input("hour-2", allows_older=True)), revision=queue.control.revision)
+    assert [queue.submit(repetition, 1.0, 3, published=published)] == queue.control.runnable_ids
+    queue.confirm_publication(queue.records[source_id], queue.control.revision, is_decision=True)
+    check_expectation(not queue.control.runnable_ids, "it still runs")
+
+
+@expect_known_issue("the cancellation of a failed retrain ends no retrain of another id")
+def test_second_cancellation_ends_a_resubmission_with_a_first_manifest(queue):
+    first_id = queue.submit(add_listing(unlisted := build_input("hour-2")), 0.0, 0)
+    queue.cancel(first_id, None, 1.0)
+    listed = replace(add_listing(unlisted, "manifest"), listing_digest_without_manifest="files")
+    assert [queue.submit(replace(listed, revision=queue.control.revision), 2.0, 0)] == queue.control.runnable_ids
+    queue.confirm_cancellation(queue.records[first_id], queue.control.revision)
+    check_expectation(not queue.control.runnable_ids, "it still runs")

@@ -84,8 +84,12 @@ async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
         runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
         await runner._process_due_times(settings, 0)
         assert "'hour-3' has a new _SUCCESS file, but is skipped, because 'hour-30'" in problems["default"]
+        (tmp_path / "data/hour-3/_SUCCESS").unlink()
         shutil.rmtree(tmp_path / "data/hour-30")
         await runner._process_due_times(settings, 1)
+        assert not problems
+        (tmp_path / "data/hour-3/_SUCCESS").touch()
+        await runner._process_due_times(settings, 2)
         assert ([record.snapshot for record in term.queue.list_unfinished()], problems) == (["hour-3"], {})
 
 
@@ -152,3 +156,29 @@ async def test_discovery_after_a_revert(deployment, tmp_path, monkeypatch, case)
         queued = [record.snapshot for record in term.queue.list_unfinished()]
     is_expected = {"retrained": not queued, "early marker": bool(queued or problems), "rewritten": queued == ["hour-2"]}
     check_expectation(is_expected[case], (queued, problems))
+
+
+@expect_known_issue("only the newest name that has been in service is checked for blocked snapshots")
+@pytest.mark.parametrize("last_snapshot", ["hour-3", "hour-100"])
+async def test_snapshot_at_or_below_the_last_submitted_name_is_reported(
+    deployment, tmp_path, monkeypatch, last_snapshot
+):
+    """`hour-3` was reverted after a deleted `hour-99`, and is rewritten. `hour-100` was never in service."""
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        for name in ("hour-2", "hour-3", last_snapshot):
+            deployment.write_snapshot(name)
+        await submit_snapshot(term, deployment, "hour-2")
+        version = await publish_active_retrain(term)
+        if last_snapshot == "hour-3":
+            await submit_snapshot(term, deployment, "hour-3")
+            await publish_active_retrain(term)
+            await operations.revert_model(term, version, term.queue.control.revision)
+            term.queue.control.get_model("default").newest_snapshot = "hour-99"
+        os.utime(tmp_path / "data/hour-3/_SUCCESS", (time.time() + 1,) * 2)
+        term.queue.control.schedule.last_snapshot, problems = last_snapshot, {}
+        await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
+        queued = term.queue.list_unfinished()
+    check_expectation(queued or problems, "it is skipped silently")

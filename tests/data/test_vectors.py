@@ -213,3 +213,9 @@ def test_vectors_whose_names_differ_in_case_have_their_own_lengths(tmp_path):
     assert lengths == {"V": 2, "v": 3}
     model = build_model(feature_names=["V[0]", "v[0]"], coefficients=[1.0, 1.0], vector_lengths=lengths)
     assert score_file(model, str(path), None) == 1
+
+
+def test_masked_text_element_is_missing():
+    model = build_encoded_model(Encoding(columns=(InputColumn("v[1]", has_indicator=True),), allows_missing=True))
+    matrix = np.ma.masked_equal(np.array([["1", "NA"], ["1", "2.5"]]), "NA")
+    assert_array_equal(model.predict_proba({"v": matrix}), model.predict_proba({"v[1]": [np.nan, 2.5]}))

@@ -54,7 +54,7 @@ async def test_restore_passes_the_version_that_readers_have_seen(deployment, sta
     ("minimum_version", "expected"),
     [(0, [1, 3]), (1, [6, 3]), (2, [6, 3]), (3, [6, 7]), (4, [6, 7]), (5, [1, 3]), (6, [7, 8])],
 )
-async def test_restore_republishes_each_model_below_the_minimum_version(
+async def test_restore_republishes_each_model_up_to_the_minimum_version(
     start_replicas, tmp_path, last_state, minimum_version, expected
 ):
     """Readers may have seen `minimum_version` after the restore of an older backup."""

@@ -14,6 +14,7 @@ from detnewton.storage.archive.backup import create_backup
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import write_checksummed_file
+from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.repair import Repairer
 from detnewton.storage.archive.schedules import ScheduleCopy
 from tests.history.replicas import FENCE, build_commit, flip_byte
@@ -302,16 +303,19 @@ async def test_entry_is_repaired_although_no_replica_has_its_child(start_replica
     assert (await replicas[0].history._archive.read_entry(2)).digest == expected.digest
 
 
-@pytest.mark.parametrize("is_diverged", [False, True])
-async def test_schedules_are_adopted_only_from_the_same_history(start_replicas, is_diverged):
+@pytest.mark.parametrize(
+    ("history", "revision", "is_adopted"),
+    [("equal", 0, True), ("diverged", 1, False), ("behind", 0, False), ("behind", 1, True)],
+)
+async def test_schedules_are_adopted_only_from_the_same_history(start_replicas, history, revision, is_adopted):
     local, peer, _ = await create_stopped_replicas(start_replicas)
-    peer.index.write_schedules(ScheduleCopy(save_count=10))
-    if is_diverged:
-        rewrite_history(peer.index, 3, 4)
+    peer.index.write_schedules(ScheduleCopy(revision=revision, save_count=10))
+    if history != "equal":
+        rewrite_history(peer.index, 3 if history == "diverged" else 5, 4)
     for replica in (local, peer):
         await replica.serve_routes()
     await local.history._archive.copy_entries(local.history._archive.peers[0])
-    assert local.index.read_schedules().save_count == (0 if is_diverged else 10)
+    assert local.index.read_schedules().save_count == (10 if is_adopted else 0)
 
 
 async def test_salvage_does_not_follow_a_shorter_history(start_replicas, tmp_path):
@@ -345,3 +349,42 @@ async def test_stored_entry_of_another_history_is_replaced(start_replicas):
         await replica.serve_routes()
     digest = (await replicas[0].history._archive.read_entry(2)).digest
     check_expectation(digest == expected.digest, digest)
+
+
+@expect_known_issue("only the first known digest is compared with the peers' chains")
+async def test_entry_is_repaired_despite_overlapping_damage(start_replicas):
+    replicas = await create_stopped_replicas(start_replicas)
+    for replica, versions in zip(replicas, [(1, 2), (2, 3), (2, 3)], strict=True):
+        await replica.serve_routes()
+        for version in versions:
+            flip_byte(replica.index.get_entry_path(version))
+    try:
+        await replicas[0].history._archive.read_entry(1)
+    except HistoryUnavailableError as error:
+        check_expectation(False, error)
+
+
+@expect_known_issue("the heads are not compared if the entry that has the digest is damaged")
+async def test_salvage_with_two_damaged_entries_does_not_follow_a_shorter_history(start_replicas, tmp_path):
+    damaged, diverged, lost = await create_stopped_replicas(start_replicas)
+    shutil.rmtree(lost.data_directory)
+    rewrite_history(diverged.index, 3, 4)
+    for version in (3, 5):
+        flip_byte(damaged.index.get_entry_path(version))
+    with suppress(InputError):
+        create_backup(damaged.data_directory.parent, tmp_path / "backup", skips_damaged=True)
+        digest = VersionIndex(tmp_path / "backup").read_entry(3).digest
+        check_expectation(digest != diverged.index.read_entry(3).digest, digest)
+
+
+@expect_known_issue("a replica that is behind keeps its copy if that has the higher save_count")
+async def test_disk_that_precedes_a_restore_gives_up_its_schedules(start_replicas):
+    old, peer, _ = await create_stopped_replicas(start_replicas)
+    old.index.write_schedules(ScheduleCopy(save_count=10))
+    rewrite_history(old.index, 5, 4)
+    peer.index.write_schedules(ScheduleCopy(save_count=7))
+    for replica in (old, peer):
+        await replica.serve_routes()
+    await old.history._archive.copy_entries(old.history._archive.peers[0])
+    assert old.index.read_state().version == 5
+    check_expectation(old.index.read_schedules().save_count == 7, old.index.read_schedules())

@@ -116,8 +116,8 @@ async def _enqueue_retrain(
     is_new = not waiting_reason and (
         known is None or known.state == RetrainState.FAILED or known.is_unpublished_partial
     )
-    if origin is not None:  # A revert may have withdrawn the permission since the input was stored.
-        retrain = replace(retrain, allows_older=retrain.allows_older and origin.allows_older)
+    if origin is not None:  # A revert or a repetition may have changed the permission since the input was stored.
+        retrain = replace(retrain, allows_older=origin.allows_older)
     withdrawn = await read_withdrawn_retrains(term, retrain) if is_new else []
     before_submit()
     published, previous = describe_published_model(term.log, retrain.spec.model), term.queue.get_active()

@@ -17,7 +17,7 @@ from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord
 from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.stated_rates import MAX_MODEL_RATE_COUNT, store_sampling
-from detnewton.nodes.coordinator.stored_state import read_aliases, read_input, rebuild_expired_record
+from detnewton.nodes.coordinator.stored_state import read_input, rebuild_expired_record
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.archive.entry import Channel, ModelState
 from detnewton.storage.archive.errors import HistoryUnavailableError
@@ -45,7 +45,7 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
             await _reconcile_model(term, name, head.get_state(name) if head else ModelState())
             if archived := queue.control.archived_models.pop(name, None):
                 failure = archived.last_failure
-                await _adopt_archived_model(term, name, archived)
+                _adopt_archived_model(queue, name, archived)
             if failure is not None:
                 await _restore_failure(term, failure)
             _migrate_last_failure(queue, name)
@@ -78,16 +78,15 @@ def _is_newer_than_queue(queue: RetrainQueue, failure: RetrainRecord) -> bool:
     )
 
 
-async def _adopt_archived_model(term: LeaderTerm, name: str, archived: ModelRecord) -> None:
-    """The request of `archived.last_failure` may be queued under the id that it had before its files were listed."""
-    queue = term.queue
-    if failure := archived.last_failure:
+def _adopt_archived_model(queue: RetrainQueue, name: str, archived: ModelRecord) -> None:
+    """A cancelled request may be queued under the id that it had before its files were listed.
+
+    After another failure it stays queued: its listing leads to that failure, unless the files have been repaired.
+    """
+    if (failure := archived.last_failure) and failure.cancelled_revision:
         for record in queue.list_unfinished_publishing(name):
             if record.id != failure.id and failure.request_id and record.request_id == failure.request_id:
-                if failure.state == RetrainState.REJECTED:
-                    queue.resolve(record.id, failure.id, await read_aliases(term.store, record.id))
-                else:
-                    queue.withdraw(record.id, failure.reason, time.time())
+                queue.withdraw(record.id, failure.reason, time.time())
     model = queue.control.ensure_model(name)
     model.last_failure, model.verdicts, model.name_cycle = failure, archived.verdicts, archived.name_cycle
     model.stated_rates, model.rate_columns = archived.stated_rates, archived.rate_columns

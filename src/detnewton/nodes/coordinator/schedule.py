@@ -224,8 +224,9 @@ class ScheduleRunner:
         return snapshot == newest_snapshot
 
     async def _check_blocked_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if a snapshot has been marked at or below a name that left service. It searches once a due time.
+        """Raise if a snapshot has been marked at or below a name that left service.
 
+        A search that finds none holds for its due time.
         The schedule does not submit it: a copy of the root or a late file gives withdrawn data a new marker too.
         """
         # The search does not return the schedule's own last snapshot.
@@ -235,13 +236,13 @@ class ScheduleRunner:
             return
         if not is_older(published := entry.decode_model().snapshot, replaced):
             return
-        if self._blocked_snapshot is None or self._blocked_snapshot[0] != (due_at, entry.version, replaced):
+        if self._blocked_snapshot != ((due_at, entry.version, replaced), None):
             arguments = self._location, settings.marker, replaced, published, entry.committed_at
             name = await self._form_timeout.run_call(
                 partial(find_blocked_snapshot, *arguments), settings.interval_seconds
             )
             self._blocked_snapshot = (due_at, entry.version, replaced), name
-        if name := self._blocked_snapshot[1]:
+        if name := self._blocked_snapshot and self._blocked_snapshot[1]:
             raise DetnewtonError(
                 f"snapshot {name!r} has a new {settings.marker} file, but is skipped, because {replaced!r} has been "
                 f"taken out of service; request a retrain of it if its data is correct, or delete {replaced!r} if "

@@ -27,7 +27,7 @@ class ControlScheduleCodec:
         control = _decode_control(value)
         states = {DEFAULT_MODEL: control.schedule, **control.named_schedules}
         failures = {
-            name: _detach_resubmitted_request(control, model.last_failure)
+            name: model.last_failure
             for name, model in control.models.items()
             if model.last_failure and model.last_outcome in (RetrainState.REJECTED, RetrainState.FAILED)
             if not _is_cancellation_revoked(control, model.last_failure)
@@ -98,12 +98,6 @@ def _is_cancellation_revoked(control: ControlState, failure: RetrainRecord) -> b
     """Return whether `failure` is a cancellation whose request is queued again, which a recovery must not apply."""
     queued_ids = control.runnable_ids + control.waiting_ids
     return bool(failure.cancelled_revision) and (failure.id in queued_ids or failure.request_id in queued_ids)
-
-
-def _detach_resubmitted_request(control: ControlState, failure: RetrainRecord) -> RetrainRecord:
-    """A recovery ends the queued retrains of a failure's request, unless that request has been queued again."""
-    is_queued = failure.request_id in control.runnable_ids + control.waiting_ids
-    return msgspec.structs.replace(failure, request_id="") if is_queued else failure
 
 
 def _extract_firing(control: ControlState, model_name: str) -> Firing | None:

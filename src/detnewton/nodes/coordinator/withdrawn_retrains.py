@@ -174,15 +174,12 @@ async def _compare_legacy_record(
         if (await adopt_issued_id(term, replace(retrain, spec=issued))).spec.compute_id() == entry.retrain_id:
             break
     else:
-        has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
-        has_old_files = retrain.modified_at <= entry.committed_at and not retrain.is_scheduled
         # An upgrade rewrites the manifests, whose former content is part of the id.
-        if (
-            has_manifest
-            and has_old_files
-            and _has_same_settings(model, retrain)
-            and await _has_later_choice(term, entry)
-        ):
+        has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
+        modified_at = max([retrain.modified_at, *(item.files.end_time_ns / 1e9 for item in older)])
+        settings = stored and stored.settings
+        has_same_settings = settings == spec.settings if settings else _has_same_settings(model, retrain)
+        if has_manifest and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
             raise build_repetition_error(entry.retrain_id, "whose manifest may only have been rewritten")
         return record
     added_names = retrain.window_keys.keys() - {*model.older_snapshots, *retrain.skipped_snapshots}

@@ -13,6 +13,7 @@ from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.local import LocalArchive
 from detnewton.storage.archive.peer import PeerArchive
+from detnewton.storage.archive.schedules import ScheduleCopy
 
 logger = logging.getLogger(__name__)
 
@@ -96,15 +97,19 @@ class Archive:
         while True:
             state = self.index.state
             page, schedules = await peer.fetch_page(state.version + 1)
-            is_same_history = page[0].entry.parent_digest == state.digest if page else await self._has_head_of(peer)
-            if schedules is not None and is_same_history:
+            if schedules is not None and (
+                page[0].entry.parent_digest == state.digest if page else await self._is_comparable(peer, schedules)
+            ):
                 await self.local.run_write(partial(self.index.adopt_schedules, schedules))
             if not page:
                 return
             await self.local.run_write(partial(self.index.append_entries, page))
 
-    async def _has_head_of(self, peer: PeerArchive) -> bool:
-        state = await peer.fetch_state()
+    async def _is_comparable(self, peer: PeerArchive, schedules: ScheduleCopy) -> bool:
+        """The peer's head must be on this chain. If it is behind, its `save_count` may precede a restore."""
+        state, local = await peer.fetch_state(), self.index.schedules
+        if state.version < self.index.state.version and local is not None and schedules.revision <= local.revision:
+            return False
         return await asyncio.to_thread(self.index.find_known_digest, state.version) == (state.version, state.digest)
 
     async def copy_blobs(self, peer: PeerArchive, digests: set[str]) -> None:

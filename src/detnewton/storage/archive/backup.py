@@ -108,15 +108,13 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
 
 
 def _build_gap_entries(target: VersionIndex, minimum_version: int, copies_all: bool) -> Iterator[EncodedEntry]:
-    """Yield placeholders up to `minimum_version`, and then a copy of each model that is published below it.
+    """Yield placeholders up to `minimum_version`, and then a copy of each model that is not published above it.
 
     With `copies_all`, every published model is copied. A copy has the origin of its source.
     """
     parent = target.read_resolved_entry(target.state.version)
     published_versions = [state.published_version for state in parent.entry.models.values()]
-    # Below the backup's own version, readers may have seen another model as `minimum_version` itself.
-    last_version = minimum_version if minimum_version < parent.entry.version else minimum_version - 1
-    copied_versions = [version for version in published_versions if copies_all or version <= last_version]
+    copied_versions = [version for version in published_versions if copies_all or version <= minimum_version]
     published = [target.read_entry(version).entry for version in copied_versions if version > 0]
     sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
     sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
