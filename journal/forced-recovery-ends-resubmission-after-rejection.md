@@ -9,6 +9,7 @@
 **Failed attempt.** The copy omitted the `request_id` of a failure whose request waited again. A resubmission whose files are listed has another id, and was still ended.
 
 **Fix.** Only a cancellation ends them. After another failure the request stays queued, and its listing leads to that failure or to the repaired files.
+A failed retrain that is runnable in the recovered data runs again, as `test_runnable_retrain_runs_again_unless_it_was_cancelled` shows.
 
 **Test.** `test_resubmission_after_a_rejection_stays_queued` in `tests/coordinator/test_archived_failures.py`.
 

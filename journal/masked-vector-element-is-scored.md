@@ -10,4 +10,4 @@
 
 **Test.** `test_masked_element_is_missing` in `tests/data/test_vectors.py`.
 
-**Cost.** One copy of a masked array.
+**Cost.** One copy of a masked array. A list of masked boolean rows is refused if one has no masked element, which is the expected failure `test_masked_boolean_rows_are_scored`.

@@ -8,7 +8,8 @@
 
 **Fix.** If an earlier release's retrain of the same settings has been replaced, and no file of its window is newer than it, a request with a manifest needs `allow_older`.
 A first version compared only six settings and the newest snapshot, so it refused corrections, and it missed a rollback with `allow_older`.
+The second also compared the columns that other models reserve, so a new model defeated it.
 
 **Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
 
-**Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, or if the record has expired and the request changes a setting that the model does not state.
+**Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, adds files with earlier times or changes a `revision`, which is the test's expected failure, or if the record has expired and the request changes a setting that the model does not state.

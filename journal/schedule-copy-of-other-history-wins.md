@@ -1,4 +1,4 @@
-# The stored state of a disk from before a restore replaced the current one (partly open)
+# The stored state of a disk from before a restore replaced the current one
 
 **Found by** a model that wrote none of the code, testing [the save count](stale-schedule-copy-replaces-newer.md).
 
@@ -11,7 +11,7 @@ because a tester showed that a disk that had saved no version after the backup s
 
 **Test.** `test_schedules_are_adopted_only_from_the_same_history` in `tests/history/test_repair.py`.
 
-**Open.** Such a disk can still win a forced recovery, since it keeps its own copy while it catches up. Always taking the copy of a peer that is ahead would
-replace a running replica's confirmed one by an older one. `test_disk_that_precedes_a_restore_gives_up_its_schedules` is an expected failure.
+That disk then kept its own copy while it caught up, and spread it as an equal peer. So a catch-up takes the copy of a peer that is ahead. A running replica does not, because
+its copy is confirmed. See `test_disk_that_precedes_a_restore_gives_up_its_schedules`.
 
 **Cost.** One more request to each peer in a catch-up. A change of a schedule on such a disk still counts as later.

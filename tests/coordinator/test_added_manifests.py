@@ -17,6 +17,9 @@ from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.follow_up import submit_follow_up
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.support.commands import run_command
+from tests.support.known_issues import check_expectation, expect_known_issue
+
+REVISION_XFAIL = expect_known_issue("the former manifest is gone, so a new revision cannot be noticed")
 
 
 def write_manifest(directory):
@@ -107,7 +110,9 @@ async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deploym
             await operations.submit_retrain(term, deployment.config.snapshots, retrain)
 
 
-@pytest.mark.parametrize("change", [None, "file", "settings", "rollback"])
+@pytest.mark.parametrize(
+    "change", [None, "file", "settings", "rollback", "implied column", pytest.param("revision", marks=REVISION_XFAIL)]
+)
 async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, change):
     for name in ("hour-1", "hour-2"):
         deployment.write_snapshot(name)
@@ -131,7 +136,16 @@ async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release
             os.utime(next(directory.rglob("*.parquet")), (time.time() + 1,) * 2)
         (directory / "_manifest.json").unlink()
         write_manifest(directory)
+        if change == "revision":
+            manifest["shards"][0]["revision"] = "corrected"
+            (directory / "_manifest.json").write_text(json.dumps(manifest))
+        if change == "implied column":
+            term.queue.control.ensure_model("other").label = "conversion"
         settings = {"negative_sampling_rate": 0.5} if change == "settings" else {}
-        is_correction = change in ("file", "settings")
-        with nullcontext() if is_correction else pytest.raises(ApiError, match="may only have been rewritten"):
+        is_correction = change in ("file", "settings", "revision")
+        refusal = ""
+        try:
             assert [await submit_snapshot(term, deployment, "hour-2", **settings)] == term.queue.control.runnable_ids
+        except ApiError as error:
+            refusal = str(error)
+    check_expectation(not refusal if is_correction else "may only have been rewritten" in refusal, refusal)

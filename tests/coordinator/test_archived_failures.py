@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator.operations import _resolve_retrain
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.reconciliation import reconcile_queue
 from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, decode_stored, encode_stored
@@ -14,6 +15,7 @@ from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.verdicts.ledger import Verdict
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.history.replicas import build_commit
 from tests.support.known_issues import check_expectation, expect_known_issue
 
 
@@ -126,7 +128,9 @@ async def test_unlisted_id_resolves_to_the_archived_rejection(deployment):
     async with run_idle_leader(deployment.config) as term:
         rejected_id = await submit_snapshot(term, deployment, "hour-1")
         listed, stored = term.queue.submitted_inputs[rejected_id], RetrainQueue(ControlState(), {})
-        await publish_active_retrain(term, RetrainState.REJECTED)
+        commit = build_commit(1, state=RetrainState.REJECTED, retrain_id=rejected_id)
+        async with term.lock_queue():
+            await term.save_commit(replace(commit, outcome=replace(commit.outcome, reason="worse loss")), time.time())
         unlisted = replace(listed, spec=replace(listed.spec, listing_digest="", window_digest=""))
         waiting_id, codec = stored.submit(unlisted, 1.0, 0, "no marker"), ControlScheduleCodec()
         schedules = codec.extract_schedules(encode_stored(term.queue.control))
@@ -134,10 +138,10 @@ async def test_unlisted_id_resolves_to_the_archived_rejection(deployment):
         async with term.lock_queue() as queue:
             queue.control, queue.records = control, stored.records
         await reconcile_queue(term, deployment.config)
-        queue = term.queue
-        assert not queue.records[waiting_id].is_finished
-        assert queue.submit(listed, time.time(), 1, origin=queue.records[waiting_id]) == rejected_id
-        assert queue.records[rejected_id].state == RetrainState.REJECTED and not queue.control.runnable_ids
+        await _resolve_retrain(term, deployment.config.snapshots, term.queue.records[waiting_id], unlisted)
+        queue = await read_queue(term.store)
+    assert queue.records[waiting_id].resolved_id == rejected_id and not queue.list_unfinished()
+    assert (queue.records[rejected_id].state, queue.records[rejected_id].reason) == ("rejected", "worse loss")
 
 
 def save_copy(queue):
@@ -216,3 +220,17 @@ async def test_unlisted_id_resolves_to_the_retrain_that_was_published_later(depl
         await reconcile_queue(term, deployment.config)
         record = term.queue.records[waiting_id]
     check_expectation(record.resolved_id == published_id, record.reason)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_runnable_retrain_runs_again_unless_it_was_cancelled(deployment, is_cancelled):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(build_input("hour-1"), 1.0, 0)
+    archived = copy_queue(stored)
+    if is_cancelled:
+        archived.cancel(retrain_id, None, 2.0)
+    else:
+        archived.fail(retrain_id, "out of memory", 2.0)
+        assert archived.submit(build_input("hour-1"), 3.0, 0) == retrain_id
+    queue = await recover_queue(deployment, stored, archived)
+    assert queue.control.runnable_ids == ([] if is_cancelled else [retrain_id])

@@ -219,3 +219,14 @@ def test_masked_text_element_is_missing():
     model = build_encoded_model(Encoding(columns=(InputColumn("v[1]", has_indicator=True),), allows_missing=True))
     matrix = np.ma.masked_equal(np.array([["1", "NA"], ["1", "2.5"]]), "NA")
     assert_array_equal(model.predict_proba({"v": matrix}), model.predict_proba({"v[1]": [np.nan, 2.5]}))
+
+
+@expect_known_issue("only the rows with a masked element become floats, and Arrow refuses the mixture")
+def test_masked_boolean_rows_are_scored():
+    model = build_encoded_model(Encoding(columns=(InputColumn("v[1]", has_indicator=True),), allows_missing=True))
+    matrix = np.ma.array([[True, False], [True, True]], mask=[[False, True], [False, False]])
+    try:
+        scores = model.predict_proba({"v": list(matrix)})
+    except InputError as error:
+        check_expectation(False, error)
+    assert_array_equal(scores, model.predict_proba({"v": matrix}))

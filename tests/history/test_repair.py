@@ -377,14 +377,14 @@ async def test_salvage_with_two_damaged_entries_does_not_follow_a_shorter_histor
         check_expectation(digest != diverged.index.read_entry(3).digest, digest)
 
 
-@expect_known_issue("a replica that is behind keeps its copy if that has the higher save_count")
-async def test_disk_that_precedes_a_restore_gives_up_its_schedules(start_replicas):
+@pytest.mark.parametrize(("is_catch_up", "revision", "expected"), [(True, 0, 7), (True, 1, 10), (False, 0, 10)])
+async def test_disk_that_precedes_a_restore_gives_up_its_schedules(start_replicas, is_catch_up, revision, expected):
     old, peer, _ = await create_stopped_replicas(start_replicas)
-    old.index.write_schedules(ScheduleCopy(save_count=10))
+    old.index.write_schedules(ScheduleCopy(revision=revision, save_count=10))
     rewrite_history(old.index, 5, 4)
     peer.index.write_schedules(ScheduleCopy(save_count=7))
     for replica in (old, peer):
         await replica.serve_routes()
-    await old.history._archive.copy_entries(old.history._archive.peers[0])
+    await old.history._archive.copy_entries(old.history._archive.peers[0], is_catch_up=is_catch_up)
     assert old.index.read_state().version == 5
-    check_expectation(old.index.read_schedules().save_count == 7, old.index.read_schedules())
+    assert old.index.read_schedules().save_count == expected

@@ -45,7 +45,11 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
             await _reconcile_model(term, name, head.get_state(name) if head else ModelState())
             if archived := queue.control.archived_models.pop(name, None):
                 failure = archived.last_failure
-                _adopt_archived_model(queue, name, archived)
+                unfinished_ids = queue.control.runnable_ids + queue.control.waiting_ids
+                if failure and not failure.cancelled_revision and failure.id in unfinished_ids:
+                    # It runs again, because its cause may have been removed, and the request repeated.
+                    failure, archived.last_failure = None, queue.control.get_model(name).last_failure
+                _adopt_archived_model(queue, name, archived, failure)
             if failure is not None:
                 await _restore_failure(term, failure)
             _migrate_last_failure(queue, name)
@@ -78,17 +82,17 @@ def _is_newer_than_queue(queue: RetrainQueue, failure: RetrainRecord) -> bool:
     )
 
 
-def _adopt_archived_model(queue: RetrainQueue, name: str, archived: ModelRecord) -> None:
+def _adopt_archived_model(queue: RetrainQueue, name: str, archived: ModelRecord, failure: RetrainRecord | None) -> None:
     """A cancelled request may be queued under the id that it had before its files were listed.
 
     After another failure it stays queued: its listing leads to that failure, unless the files have been repaired.
     """
-    if (failure := archived.last_failure) and failure.cancelled_revision:
+    if failure and failure.cancelled_revision:
         for record in queue.list_unfinished_publishing(name):
             if record.id != failure.id and failure.request_id and record.request_id == failure.request_id:
                 queue.withdraw(record.id, failure.reason, time.time())
     model = queue.control.ensure_model(name)
-    model.last_failure, model.verdicts, model.name_cycle = failure, archived.verdicts, archived.name_cycle
+    model.last_failure, model.verdicts, model.name_cycle = archived.last_failure, archived.verdicts, archived.name_cycle
     model.stated_rates, model.rate_columns = archived.stated_rates, archived.rate_columns
 
 

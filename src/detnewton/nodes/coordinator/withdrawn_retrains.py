@@ -177,8 +177,11 @@ async def _compare_legacy_record(
         # An upgrade rewrites the manifests, whose former content is part of the id.
         has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
         modified_at = max([retrain.modified_at, *(item.files.end_time_ns / 1e9 for item in older)])
-        settings = stored and stored.settings
-        has_same_settings = settings == spec.settings if settings else _has_same_settings(model, retrain)
+        has_same_settings = _has_same_settings(model, retrain)
+        if stored and stored.settings:  # Other models imply some of the `reserved_columns`.
+            has_same_settings = (
+                replace(stored.settings, reserved_columns=spec.settings.reserved_columns) == spec.settings
+            )
         if has_manifest and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
             raise build_repetition_error(entry.retrain_id, "whose manifest may only have been rewritten")
         return record

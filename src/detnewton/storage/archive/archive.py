@@ -92,15 +92,18 @@ class Archive:
             raise HistoryUnavailableError(f"no reachable replica has the entry of version {version}")
         return EncodedEntry.decode_bytes(data, f"the entry of version {version}")
 
-    async def copy_entries(self, peer: PeerArchive) -> None:
-        """Extend the index with every entry that `peer` has indexed, and adopt its schedules if they are newer."""
+    async def copy_entries(self, peer: PeerArchive, *, is_catch_up: bool = False) -> None:
+        """Extend the index with every entry that `peer` has indexed, and adopt its schedules if they are newer.
+
+        In a catch-up, those of a peer that is ahead are newer: the local `save_count` may precede a restore.
+        """
         while True:
             state = self.index.state
             page, schedules = await peer.fetch_page(state.version + 1)
             if schedules is not None and (
                 page[0].entry.parent_digest == state.digest if page else await self._is_comparable(peer, schedules)
             ):
-                await self.local.run_write(partial(self.index.adopt_schedules, schedules))
+                await self.local.run_write(partial(self.index.adopt_schedules, schedules, is_catch_up and bool(page)))
             if not page:
                 return
             await self.local.run_write(partial(self.index.append_entries, page))

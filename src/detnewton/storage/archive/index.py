@@ -184,10 +184,11 @@ class VersionIndex:
             write_checksummed_file(self.replica_list_path, msgspec.json.encode(replicas), self._temporary_directory)
             sync_path(self.path)
 
-    def adopt_schedules(self, schedules: ScheduleCopy) -> None:
-        """Store another replica's copy if it is newer."""
+    def adopt_schedules(self, schedules: ScheduleCopy, is_ahead: bool = False) -> None:
+        """Store another replica's copy if it is newer. If that `is_ahead` in versions, only a revision outweighs it."""
         with self._lock:
-            if self.schedules is None or schedules.is_newer_than(self.schedules):
+            local = self.schedules
+            if local is None or schedules.is_newer_than(local) or (is_ahead and schedules.revision >= local.revision):
                 self.write_schedules(schedules)
 
     def repair_metadata(self) -> None:

@@ -61,7 +61,7 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
         try:
             await copy_required_blobs(peer, inventory.digests)
             # After the blobs: an entry that left the peer's blob directory in the meantime is now in its index.
-            await archive.copy_entries(peer)
+            await archive.copy_entries(peer, is_catch_up=True)
             # A peer that has restarted since its inventory may have answered from another disk.
             catch_up_id, state = inventory.catch_up_id, await peer.fetch_state()
             if archive.index.state.is_authoritative:
