@@ -166,7 +166,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
-- [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
+- [The stored state of a disk from before a restore replaced the current one (partly open)](schedule-copy-of-other-history-wins.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)

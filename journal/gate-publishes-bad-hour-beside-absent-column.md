@@ -13,3 +13,6 @@ lacked a column with a mean of 15 and 90% of its clicks, and was published, 41% 
 
 **Cost.** Healthy hours are rejected too, until one is overridden. So they are if a column leaves the files at an upgrade from release 0.1.0, which stored no such fit.
 That test's file has the expected failure.
+
+The acceptance scenario `faults-5` meets this case: after two reverts to expired versions, it had 6 of 82 retrains rejected. The scenario and its rule are unchanged.
+The regression that would replace the column has expired with the checkpoint, so a fix must store it with the model.

@@ -8,7 +8,7 @@
 
 **Fix.** If an earlier release's retrain of the same settings has been replaced, and no file of its window is newer than it, a request with a manifest needs `allow_older`.
 A first version compared only six settings and the newest snapshot, so it refused corrections, and it missed a rollback with `allow_older`.
-The second also compared the columns that other models reserve, so a new model defeated it.
+The second also compared the columns that other models reserve, so a new model defeated it. The third ignored a column that the request itself reserved.
 
 **Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
 

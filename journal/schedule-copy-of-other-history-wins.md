@@ -1,4 +1,4 @@
-# The stored state of a disk from before a restore replaced the current one
+# The stored state of a disk from before a restore replaced the current one (partly open)
 
 **Found by** a model that wrote none of the code, testing [the save count](stale-schedule-copy-replaces-newer.md).
 
@@ -14,4 +14,5 @@ because a tester showed that a disk that had saved no version after the backup s
 That disk then kept its own copy while it caught up, and spread it as an equal peer. So a catch-up takes the copy of a peer that is ahead. A running replica does not, because
 its copy is confirmed. See `test_disk_that_precedes_a_restore_gives_up_its_schedules`.
 
-**Cost.** One more request to each peer in a catch-up. A change of a schedule on such a disk still counts as later.
+**Cost.** One more request to each peer in a catch-up. A change of a schedule on such a disk still counts as later, and its whole copy then
+replaces the current one. `test_schedule_change_on_a_disk_that_precedes_a_restore_keeps_the_rates` is that expected failure.

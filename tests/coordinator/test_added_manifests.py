@@ -111,7 +111,16 @@ async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deploym
 
 
 @pytest.mark.parametrize(
-    "change", [None, "file", "settings", "rollback", "implied column", pytest.param("revision", marks=REVISION_XFAIL)]
+    "change",
+    [
+        None,
+        "file",
+        "settings",
+        "rollback",
+        "implied column",
+        "reserved column",
+        pytest.param("revision", marks=REVISION_XFAIL),
+    ],
 )
 async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, change):
     for name in ("hour-1", "hour-2"):
@@ -141,8 +150,9 @@ async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release
             (directory / "_manifest.json").write_text(json.dumps(manifest))
         if change == "implied column":
             term.queue.control.ensure_model("other").label = "conversion"
-        settings = {"negative_sampling_rate": 0.5} if change == "settings" else {}
-        is_correction = change in ("file", "settings", "revision")
+        corrections = {"settings": {"negative_sampling_rate": 0.5}, "reserved column": {"reserved_columns": ("x1",)}}
+        settings = corrections.get(change, {})
+        is_correction = change in ("file", "revision", *corrections)
         refusal = ""
         try:
             assert [await submit_snapshot(term, deployment, "hour-2", **settings)] == term.queue.control.runnable_ids

@@ -234,3 +234,14 @@ async def test_runnable_retrain_runs_again_unless_it_was_cancelled(deployment, i
         assert archived.submit(build_input("hour-1"), 3.0, 0) == retrain_id
     queue = await recover_queue(deployment, stored, archived)
     assert queue.control.runnable_ids == ([] if is_cancelled else [retrain_id])
+
+
+@expect_known_issue("the archive's copy of a failure lacks a later cancellation")
+async def test_failed_retrain_that_was_then_cancelled_does_not_run_again(deployment):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(build_input("hour-1"), 1.0, 0)
+    archived = copy_queue(stored)
+    archived.fail(retrain_id, "truncated", 2.0)
+    archived.confirm_cancellation(archived.records[retrain_id], archived.control.revision)
+    runnable_ids = (await recover_queue(deployment, stored, archived)).control.runnable_ids
+    check_expectation(not runnable_ids, runnable_ids)

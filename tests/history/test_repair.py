@@ -16,7 +16,7 @@ from detnewton.storage.archive.errors import HistoryUnavailableError, Unsupporte
 from detnewton.storage.archive.files import write_checksummed_file
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.repair import Repairer
-from detnewton.storage.archive.schedules import ScheduleCopy
+from detnewton.storage.archive.schedules import ScheduleCopy, StatedRates
 from tests.history.replicas import FENCE, build_commit, flip_byte
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
@@ -388,3 +388,15 @@ async def test_disk_that_precedes_a_restore_gives_up_its_schedules(start_replica
     await old.history._archive.copy_entries(old.history._archive.peers[0], is_catch_up=is_catch_up)
     assert old.index.read_state().version == 5
     assert old.index.read_schedules().save_count == expected
+
+
+@expect_known_issue("a higher revision selects the whole copy")
+async def test_schedule_change_on_a_disk_that_precedes_a_restore_keeps_the_rates(start_replicas):
+    local, old, _ = await create_stopped_replicas(start_replicas)
+    local.index.write_schedules(ScheduleCopy(save_count=7, rates={"default": StatedRates({"hour-1": 0.5})}))
+    old.index.write_schedules(ScheduleCopy(revision=1, save_count=10))
+    rewrite_history(old.index, 5, 4)
+    for replica in (local, old):
+        await replica.serve_routes()
+    await local.history._archive.copy_entries(local.history._archive.peers[0], is_catch_up=True)
+    check_expectation(local.index.read_schedules().rates, "they are lost")

@@ -178,10 +178,12 @@ async def _compare_legacy_record(
         has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
         modified_at = max([retrain.modified_at, *(item.files.end_time_ns / 1e9 for item in older)])
         has_same_settings = _has_same_settings(model, retrain)
-        if stored and stored.settings:  # Other models imply some of the `reserved_columns`.
-            has_same_settings = (
-                replace(stored.settings, reserved_columns=spec.settings.reserved_columns) == spec.settings
+        if stored and (settings := stored.settings):  # Other models imply some of the `reserved_columns`.
+            added_names = set(spec.get_requested_settings().reserved_columns or ()) - set(
+                settings.reserved_columns or ()
             )
+            settings = replace(settings, reserved_columns=spec.settings.reserved_columns)
+            has_same_settings = settings == spec.settings and not added_names
         if has_manifest and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
             raise build_repetition_error(entry.retrain_id, "whose manifest may only have been rewritten")
         return record
