@@ -414,6 +414,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new (open)](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [After an upgrade, removing a model let a repeated request undo a revert (partly open)](removed-model-lets-repetition-undo-revert.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
 - [A running repetition undid an override](repeated-request-undoes-override.md)
 - [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)

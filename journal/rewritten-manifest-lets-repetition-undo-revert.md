@@ -12,4 +12,5 @@ The second also compared the columns that other models reserve, so a new model d
 
 **Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
 
-**Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, adds files with earlier times or changes a `revision`, which is the test's expected failure, or if the record has expired and the request changes a setting that the model does not state.
+**Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, adds files with earlier times or changes a `revision`, which is the test's expected failure, or removes a name from `reserved_columns`.
+So does a change of a setting that the model does not state, if the record has expired or its settings exceed 4,096 bytes. `tests/coordinator/test_legacy_reserved_columns.py` has the expected failures of these two cases.

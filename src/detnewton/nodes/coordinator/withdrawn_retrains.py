@@ -177,15 +177,17 @@ async def _compare_legacy_record(
         # An upgrade rewrites the manifests, whose former content is part of the id.
         has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
         modified_at = max([retrain.modified_at, *(item.files.end_time_ns / 1e9 for item in older)])
+        cause = "whose manifest may only have been rewritten" if has_manifest else ""
         has_same_settings = _has_same_settings(model, retrain)
         if stored and (settings := stored.settings):  # Other models imply some of the `reserved_columns`.
-            added_names = set(spec.get_requested_settings().reserved_columns or ()) - set(
-                settings.reserved_columns or ()
-            )
+            reserved_names = set(settings.reserved_columns or ())
+            added_names = set(spec.get_requested_settings().reserved_columns or ()) - reserved_names
+            if removed_names := reserved_names.difference(spec.settings.reserved_columns or ()):
+                cause = cause or f"in which a removed model may have reserved {min(removed_names)!r}"
             settings = replace(settings, reserved_columns=spec.settings.reserved_columns)
             has_same_settings = settings == spec.settings and not added_names
-        if has_manifest and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
-            raise build_repetition_error(entry.retrain_id, "whose manifest may only have been rewritten")
+        if cause and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
+            raise build_repetition_error(entry.retrain_id, cause)
         return record
     added_names = retrain.window_keys.keys() - {*model.older_snapshots, *retrain.skipped_snapshots}
     if added_names and not retrain.is_scheduled:

@@ -1,0 +1,18 @@
+# After an upgrade, removing a model let a repeated request undo a revert (partly open)
+
+**Found by** a model that wrote none of the code, testing requests.
+
+**Symptom.** Release 0.3.0 published an hour without a manifest while a second model with another label was configured. After the upgrade, a revert and the
+removal of that model from the configuration, repeating the request published the hour again.
+
+**Cause.** That release's [id covers the other model's label](repeated-request-undoes-revert-after-new-model.md). `adopt_issued_id` assumes that models are only
+added, so it does not try an id with the removed label.
+
+**Fix.** The record does not say whether the request or the other model reserved the column. A request that differs only by reserving fewer columns
+therefore needs `allow_older`, as it does [with a manifest](rewritten-manifest-lets-repetition-undo-revert.md).
+
+**Open.** If the record has expired or its settings exceed 4,096 bytes, the removed label is unknown, and the repetition looks like any change of a setting.
+
+**Test.** `test_repeated_request_does_not_undo_the_revert` in `tests/coordinator/test_legacy_reserved_columns.py`, with an expected failure for the open case.
+
+**Cost.** A real correction of such a retrain that only removes a name from `reserved_columns` needs `--allow-older`.
