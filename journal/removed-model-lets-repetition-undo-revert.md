@@ -8,11 +8,14 @@ removal of that model from the configuration, repeating the request published th
 **Cause.** That release's [id covers the other model's label](repeated-request-undoes-revert-after-new-model.md). `adopt_issued_id` assumes that models are only
 added, so it does not try an id with the removed label.
 
-**Fix.** The record does not say whether the request or the other model reserved the column. A request that differs only by reserving fewer columns
+**Fix.** The id is also computed with the recorded `reserved_columns`. If it matches, a due retrain counts as a repetition.
+The record does not say whether the request or the other model reserved the column. A request that differs only by reserving fewer columns
 therefore needs `allow_older`, as it does [with a manifest](rewritten-manifest-lets-repetition-undo-revert.md).
 
-**Open.** If the record has expired or its settings exceed 4,096 bytes, the removed label is unknown, and the repetition looks like any change of a setting.
+**Failed attempt.** The first fix compared modification times instead of ids. A further tester found that it refused a correction that deleted a file, and that a schedule still undid the revert.
 
-**Test.** `test_repeated_request_does_not_undo_the_revert` in `tests/coordinator/test_legacy_reserved_columns.py`, with an expected failure for the open case.
+**Open.** If the record is gone, after expiry or a restore, or its settings exceed 4,096 bytes, the removed label is unknown, and the repetition looks like any change of a setting.
+
+**Test.** `tests/coordinator/test_legacy_reserved_columns.py`, with an expected failure for the open case.
 
 **Cost.** A real correction of such a retrain that only removes a name from `reserved_columns` needs `--allow-older`.

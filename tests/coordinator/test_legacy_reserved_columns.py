@@ -6,11 +6,14 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.records import RetrainInput
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_added_manifests import write_manifest
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.shards import build_columns, write_columns
 
 ORIGIN_XFAIL = expect_known_issue("a removed model looks like a request that reserves fewer columns")
 SETTINGS_XFAIL = expect_known_issue("a model does not state its reserved columns")
@@ -50,12 +53,28 @@ async def test_repeated_request_does_not_undo_the_revert(deployment, is_model_re
     check_expectation(not unfinished, unfinished)
 
 
-@pytest.mark.parametrize("options", [{"exclude": ("x1",)}, {"allows_older": True}])
-async def test_removed_model_does_not_block_a_correction(deployment, options):
+async def test_due_retrain_does_not_undo_the_revert(deployment):
     for name in ("hour-1", "hour-2"):
         deployment.write_snapshot(name)
     async with run_idle_leader(deployment.config) as term:
+        retrain_id = await revert_legacy_retrain(term, deployment)
+        spec = RetrainSpec(snapshot="hour-2", manifest=[], settings=TrainingSettings())
+        retrain = RetrainInput(spec=spec, is_scheduled=True)
+        assert await operations.submit_retrain(term, deployment.config.snapshots, retrain) == retrain_id
+        assert term.queue.list_unfinished() == []
+
+
+@pytest.mark.parametrize(
+    ("options", "is_file_deleted"), [({"exclude": ("x1",)}, False), ({"allows_older": True}, False), ({}, True)]
+)
+async def test_removed_model_does_not_block_a_correction(deployment, tmp_path, options, is_file_deleted):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    write_columns(path := tmp_path / "data/hour-2/shard-9.parquet", build_columns(seed=9))
+    async with run_idle_leader(deployment.config) as term:
         await revert_legacy_retrain(term, deployment)
+        if is_file_deleted:
+            path.unlink()
         assert [await submit_snapshot(term, deployment, "hour-2", **options)] == term.queue.control.runnable_ids
 
 
@@ -79,5 +98,5 @@ async def test_changed_reserved_columns_are_a_correction(deployment, tmp_path, r
             assert term.queue.control.runnable_ids == [retrain_id]
         except ApiError as error:
             refusal = str(error)
-    assert not refusal or "may only have been rewritten" in refusal
+    assert not refusal or "may repeat retrain" in refusal
     check_expectation(not refusal, refusal)

@@ -169,25 +169,30 @@ async def _compare_legacy_record(
     older = [snapshots[name] for name in model.older_snapshots]
     windows = [item.identity for item in older], [remove_manifest(item) for item in older]
     window_digests = {compute_snapshots_digest(identities) if identities else "" for identities in windows}
+    settings = stored.settings if stored else None
+    reserved_names = (settings.reserved_columns if settings else None) or ()
+    added_names = set(spec.get_requested_settings().reserved_columns or ()).difference(reserved_names)
+    removed_names = set(reserved_names).difference(spec.settings.reserved_columns or ())
     for listing_digest, window_digest in product(listing_digests, window_digests):
         issued = replace(spec, listing_digest=listing_digest, window_digest=window_digest, snapshot_ages=())
         if (await adopt_issued_id(term, replace(retrain, spec=issued))).spec.compute_id() == entry.retrain_id:
             break
+        issued = replace(issued, settings=replace(spec.settings, reserved_columns=reserved_names), implied_columns=())
+        if removed_names and not added_names and issued.compute_id() == entry.retrain_id:
+            if retrain.is_scheduled:
+                break
+            cause = f"in which a removed model may have reserved {min(removed_names)!r}"
+            raise build_repetition_error(entry.retrain_id, cause)
     else:
         # An upgrade rewrites the manifests, whose former content is part of the id.
         has_manifest = any(remove_manifest(item) != item.identity for item in snapshots.values())
         modified_at = max([retrain.modified_at, *(item.files.end_time_ns / 1e9 for item in older)])
-        cause = "whose manifest may only have been rewritten" if has_manifest else ""
         has_same_settings = _has_same_settings(model, retrain)
-        if stored and (settings := stored.settings):  # Other models imply some of the `reserved_columns`.
-            reserved_names = set(settings.reserved_columns or ())
-            added_names = set(spec.get_requested_settings().reserved_columns or ()) - reserved_names
-            if removed_names := reserved_names.difference(spec.settings.reserved_columns or ()):
-                cause = cause or f"in which a removed model may have reserved {min(removed_names)!r}"
+        if settings:  # Other models imply some of the `reserved_columns`.
             settings = replace(settings, reserved_columns=spec.settings.reserved_columns)
             has_same_settings = settings == spec.settings and not added_names
-        if cause and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
-            raise build_repetition_error(entry.retrain_id, cause)
+        if has_manifest and has_same_settings and modified_at <= entry.committed_at and not retrain.is_scheduled:
+            raise build_repetition_error(entry.retrain_id, "whose manifest may only have been rewritten")
         return record
     added_names = retrain.window_keys.keys() - {*model.older_snapshots, *retrain.skipped_snapshots}
     if added_names and not retrain.is_scheduled:
