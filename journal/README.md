@@ -433,6 +433,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
+- [A retrain that spans the upgrade can be repeated after its revert (open)](retrain-spanning-upgrade-is-repeated.md)
 - [A revert silently ended a request for corrected files (partly open)](revert-ends-corrected-request.md)
 - [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
 - [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)

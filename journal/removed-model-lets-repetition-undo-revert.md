@@ -15,6 +15,9 @@ therefore needs `allow_older`, as it does [with a manifest](rewritten-manifest-l
 **Failed attempt.** The first fix compared modification times instead of ids. A further tester found that it refused a correction that deleted a file, and that a schedule still undid the revert.
 
 **Open.** If the record is gone, after expiry or a restore, or its settings exceed 4,096 bytes, the removed label is unknown, and the repetition looks like any change of a setting.
+A third tester found two more cases, whose fix is not built. A due retrain whose window has lost a snapshot cannot compute the id, and compares settings that include the
+implied columns, so adding a model has the same effect. An `--allow-older` rerun after a model was added overwrites the recorded columns.
+The refusal also calls the model replaced if a revert has returned to it.
 
 **Test.** `tests/coordinator/test_legacy_reserved_columns.py`, with an expected failure for the open case.
 

@@ -1,5 +1,7 @@
 """Release 0.3.0 did not record whether a request or another model had reserved a column."""
 
+import shutil
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
@@ -19,13 +21,13 @@ ORIGIN_XFAIL = expect_known_issue("a removed model looks like a request that res
 SETTINGS_XFAIL = expect_known_issue("a model does not state its reserved columns")
 
 
-async def revert_legacy_retrain(term, deployment, has_recorded_settings=True):
+async def revert_legacy_retrain(term, deployment, has_recorded_settings=True, window=1):
     """Return the id of the withdrawn retrain of `hour-2`, which covers the reserved column `sale`."""
     await submit_snapshot(term, deployment, "hour-1")
     first_version = await publish_active_retrain(term)
-    retrain_id = await submit_snapshot(term, deployment, "hour-2", reserved_columns=("sale",))
+    retrain_id = await submit_snapshot(term, deployment, "hour-2", reserved_columns=("sale",), window=window)
     with patch("detnewton.nodes.coordinator.term.RequestIdentity", return_value=UNSET):
-        await publish_active_retrain(term, label="label")
+        await publish_active_retrain(term, label="label", window=window, older_snapshots=["hour-1"][: window - 1])
     record = replace(term.queue.records[retrain_id], request_id="")
     term.queue.records[retrain_id] = record if has_recorded_settings else replace(record, settings=None)
     await operations.revert_model(term, first_version, term.queue.control.revision)
@@ -53,15 +55,78 @@ async def test_repeated_request_does_not_undo_the_revert(deployment, is_model_re
     check_expectation(not unfinished, unfinished)
 
 
-async def test_due_retrain_does_not_undo_the_revert(deployment):
+@pytest.mark.parametrize(
+    ("is_model_removed", "is_older_snapshot_deleted"),
+    [(True, False), (False, True), pytest.param(True, True, marks=expect_known_issue("the id cannot be computed"))],
+)
+async def test_due_retrain_does_not_undo_the_revert(deployment, tmp_path, is_model_removed, is_older_snapshot_deleted):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    async with run_idle_leader(deployment.config) as term:
+        retrain_id = await revert_legacy_retrain(term, deployment, window=2)
+        if not is_model_removed:
+            term.queue.control.ensure_model("sales").label = "sale"
+        if is_older_snapshot_deleted:
+            shutil.rmtree(tmp_path / "data/hour-1")
+        spec = RetrainSpec(snapshot="hour-2", manifest=[], settings=TrainingSettings(window=2))
+        retrain = RetrainInput(spec=spec, is_scheduled=True)
+        actual_id = await operations.submit_retrain(term, deployment.config.snapshots, retrain)
+        unfinished = term.queue.list_unfinished()
+    check_expectation(actual_id == retrain_id and not unfinished, unfinished)
+
+
+@pytest.mark.parametrize(
+    "has_manifest", [False, pytest.param(True, marks=expect_known_issue("the request id covers the implied column"))]
+)
+async def test_retrain_that_spans_the_upgrade_is_not_repeated(deployment, tmp_path, has_manifest):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    async with run_idle_leader(deployment.config) as term:
+        term.queue.control.ensure_model("sales").label = "sale"
+        await submit_snapshot(term, deployment, "hour-1")
+        first_version = await publish_active_retrain(term)
+        await submit_snapshot(term, deployment, "hour-2", reserved_columns=("sale",))
+        await publish_active_retrain(term)
+        await operations.revert_model(term, first_version, term.queue.control.revision)
+        if has_manifest:
+            write_manifest(tmp_path / "data/hour-2")
+        with suppress(ApiError):
+            await submit_snapshot(term, deployment, "hour-2")
+        unfinished = term.queue.list_unfinished()
+    check_expectation(not unfinished, unfinished)
+
+
+@pytest.mark.parametrize(
+    "is_model_added", [False, pytest.param(True, marks=expect_known_issue("the rerun overwrites the recorded columns"))]
+)
+async def test_reverted_rerun_is_not_repeated(deployment, is_model_added):
     for name in ("hour-1", "hour-2"):
         deployment.write_snapshot(name)
     async with run_idle_leader(deployment.config) as term:
         retrain_id = await revert_legacy_retrain(term, deployment)
-        spec = RetrainSpec(snapshot="hour-2", manifest=[], settings=TrainingSettings())
-        retrain = RetrainInput(spec=spec, is_scheduled=True)
-        assert await operations.submit_retrain(term, deployment.config.snapshots, retrain) == retrain_id
-        assert term.queue.list_unfinished() == []
+        term.queue.control.ensure_model("sales").label = "sale"
+        if is_model_added:
+            term.queue.control.ensure_model("views").label = "view"
+        assert await submit_snapshot(term, deployment, "hour-2", allows_older=True) == retrain_id
+        await publish_active_retrain(term, label="label")
+        await operations.revert_model(term, 1, term.queue.control.revision)
+        del term.queue.control.models["sales"]
+        with suppress(ApiError):
+            await submit_snapshot(term, deployment, "hour-2")
+        unfinished = term.queue.list_unfinished()
+    check_expectation(not unfinished, unfinished)
+
+
+@expect_known_issue("the refusal does not check which model is in service")
+async def test_refusal_does_not_call_the_model_in_service_replaced(deployment):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    async with run_idle_leader(deployment.config) as term:
+        await revert_legacy_retrain(term, deployment)
+        await operations.revert_model(term, 2, term.queue.control.revision)
+        with pytest.raises(ApiError, match="reserved 'sale'") as refusal:
+            await submit_snapshot(term, deployment, "hour-2")
+    check_expectation("has been replaced" not in str(refusal.value), refusal.value)
 
 
 @pytest.mark.parametrize(
