@@ -14,5 +14,6 @@ A failed retrain that is runnable in the recovered data runs again, as `test_run
 **Test.** `test_resubmission_after_a_rejection_stays_queued` in `tests/coordinator/test_archived_failures.py`.
 
 **Cost.** If the rejected snapshot has been deleted, the recovered request waits for it until it is cancelled or superseded.
+`test_unlisted_id_resolves_to_the_rejection_of_a_deleted_snapshot` is that expected failure.
 A failed retrain also runs again if nobody resubmitted it, and even if it was cancelled after its failure, as in earlier releases.
 `test_failed_retrain_that_was_then_cancelled_does_not_run_again` is that expected failure.

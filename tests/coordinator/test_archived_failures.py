@@ -245,3 +245,16 @@ async def test_failed_retrain_that_was_then_cancelled_does_not_run_again(deploym
     archived.confirm_cancellation(archived.records[retrain_id], archived.control.revision)
     runnable_ids = (await recover_queue(deployment, stored, archived)).control.runnable_ids
     check_expectation(not runnable_ids, runnable_ids)
+
+
+@expect_known_issue("only a listing of the snapshot leads to its rejection")
+async def test_unlisted_id_resolves_to_the_rejection_of_a_deleted_snapshot(deployment):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
+    archived = copy_queue(stored)
+    listed = replace(retrain, spec=replace(retrain.spec, listing_digest="files"))
+    rejected_id = archived.submit(listed, 2.0, 0, origin=archived.records[retrain_id])
+    archived.resolve(retrain_id, rejected_id, {})
+    archived.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="worse loss"), 3.0)
+    queue = await recover_queue(deployment, stored, archived)
+    check_expectation(queue.records[retrain_id].resolved_id == rejected_id, queue.list_unfinished())

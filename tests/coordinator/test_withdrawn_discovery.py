@@ -64,9 +64,10 @@ async def test_reverted_name_is_not_discovered_again(deployment, tmp_path, monke
         assert ("'hour-3' has a new _SUCCESS" in problems.pop("default", "")) == (change in ("rewrite", "marker"))
 
 
+@pytest.mark.parametrize("keeps_marker", [False, True])
 @pytest.mark.parametrize("last_snapshot", [None, "hour-30"])
 async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
-    deployment, tmp_path, monkeypatch, last_snapshot
+    deployment, tmp_path, monkeypatch, last_snapshot, keeps_marker
 ):
     settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
     monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
@@ -84,12 +85,14 @@ async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
         runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
         await runner._process_due_times(settings, 0)
         assert "'hour-3' has a new _SUCCESS file, but is skipped, because 'hour-30'" in problems["default"]
-        (tmp_path / "data/hour-3/_SUCCESS").unlink()
+        if not keeps_marker:
+            (tmp_path / "data/hour-3/_SUCCESS").unlink()
         shutil.rmtree(tmp_path / "data/hour-30")
         await runner._process_due_times(settings, 1)
         assert not problems
-        (tmp_path / "data/hour-3/_SUCCESS").touch()
-        await runner._process_due_times(settings, 2)
+        if not keeps_marker:
+            (tmp_path / "data/hour-3/_SUCCESS").touch()
+            await runner._process_due_times(settings, 2)
         assert ([record.snapshot for record in term.queue.list_unfinished()], problems) == (["hour-3"], {})
 
 
