@@ -8,3 +8,7 @@ class ApiError(DetnewtonError):
     def __init__(self, code: ErrorCode, message: str) -> None:
         super().__init__(message)
         self.code = code
+
+
+class LowerCoverageError(ApiError):
+    """An attempt would replace its own retrain's model by one that has less of the same data."""

@@ -1,0 +1,142 @@
+"""Whether a retrain may replace the model in service. The same rule holds at its submission and its publication."""
+
+from collections.abc import Iterator
+
+from detnewton.api import ErrorCode
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId
+
+_PERMISSION = "set allow_older (--allow-older)"
+
+
+def describe_order_conflict(snapshot: SnapshotId, other: SnapshotId) -> str | None:
+    """Return why `snapshot` may not follow `other`, which is published or queued."""
+    if snapshot == other or snapshot.is_newer_than(other):
+        return None
+    if other.is_newer_than(snapshot):
+        return (
+            f"snapshot {snapshot.name!r} is older than {other.name!r}, which is published or queued; "
+            f"to replace the newer model anyway, {_PERMISSION}"
+        )
+    return (
+        f"nothing orders snapshot {snapshot.name!r} against {other.name!r}, which is published or queued; give both a "
+        f"snapshot_pattern (--snapshot-pattern) or a logical_time (--logical-time), or to replace it, {_PERMISSION}"
+    )
+
+
+def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
+    """Return why a retrain of `snapshot` needs `allows_older` to publish."""
+    if (publication := model.publication) is None:
+        return None
+    if conflict := describe_order_conflict(snapshot, publication.snapshot):
+        return conflict
+    if snapshot.time is None:
+        is_withdrawn = publication.chosen_version is not None
+    else:
+        watermark = model.watermarks.get(snapshot.time.scale)
+        is_withdrawn = watermark is not None and snapshot.time.value <= watermark
+    if not is_withdrawn:
+        return None
+    return (
+        f"snapshot {snapshot.name!r} is not newer than all that were in service up to an operator's last revert, "
+        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}"
+    )
+
+
+def describe_label_change(model_name: str, label: str | None, expected_label: str | None) -> str | None:
+    if None in (label, expected_label) or label == expected_label:
+        return None
+    return (
+        f"model {model_name!r} predicts the label {expected_label!r}, not {label!r}; train another model "
+        "(--model NAME), or set allow_label_change (--allow-label-change) to replace this one"
+    )
+
+
+def get_served_label(model: ModelRecord) -> str | None:
+    return model.label if model.publication else None
+
+
+def describe_later_request(model: ModelRecord, retrain: Retrain) -> str | None:
+    """Among retrains of which neither has the newer snapshot, the later request stays in service."""
+    publication = model.publication
+    if publication is None or retrain.request.snapshot.is_newer_than(publication.snapshot):
+        return None
+    if publication.request_revision <= retrain.request_revision:
+        return None
+    return f"superseded by version {publication.version} of snapshot {publication.snapshot.name!r}, a later request"
+
+
+def describe_refusal(model: ModelRecord, retrain: Retrain) -> str | None:
+    """Return why the publishing `retrain` may not replace the model in service."""
+    request, label = retrain.request, get_served_label(model)
+    rollback = None if retrain.allows_older else describe_rollback(model, request.snapshot)
+    change = None if retrain.allows_label_change else describe_label_change(request.model, request.settings.label, label)
+    return rollback or change or describe_later_request(model, retrain)
+
+
+def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
+    """Return why `retrain` needs `allows_older` to follow the retrains that are about to publish."""
+    others = (other for other in state.list_publishing(retrain.request.model) if other.is_runnable)
+    conflicts = (describe_order_conflict(retrain.request.snapshot, other.request.snapshot) for other in others)
+    return next(filter(None, conflicts), None)
+
+
+def check_admission(state: ClusterState, retrain: Retrain) -> None:
+    """Raise `ApiError` unless `retrain` may be queued."""
+    request = retrain.request
+    if not request.publish:
+        return
+    refusal = describe_refusal(state.get_model(request.model), retrain)
+    if not retrain.allows_older:
+        refusal = refusal or describe_queue_conflict(state, retrain)
+    if not retrain.allows_label_change and (last := find_last_queued(state, request.model)):
+        refusal = refusal or describe_label_change(request.model, request.settings.label, last.request.settings.label)
+    if refusal:
+        raise ApiError(ErrorCode.CONFLICT, refusal)
+
+
+def find_last_queued(state: ClusterState, model_name: str) -> Retrain | None:
+    runnable = (retrain for retrain in state.list_publishing(model_name) if retrain.is_runnable)
+    return max(runnable, key=lambda retrain: retrain.request_revision, default=None)
+
+
+def check_revision(draft: StateDraft, retrain: Retrain, revision: int | None) -> None:
+    """Raise `ApiError` if the request for `retrain` may undo a change that came after it was sent.
+
+    Without a `revision`, it counts as a copy of the last equal request, and may only move the model forward.
+    """
+    state, request = draft.state, retrain.request
+    model, previous = state.get_model(request.model), state.retrains.get(retrain.id)
+    changes = list(_iterate_undone_changes(state, retrain))
+    if revision is not None:
+        changes.append((model.expired_cancellation_revision, f"a retrain of model {request.model!r} was cancelled"))
+        if request.publish:
+            changes.append((model.decision_revision, f"the published version of model {request.model!r} has changed"))
+    elif request.publish and (describe_rollback(model, request.snapshot) or describe_queue_conflict(state, retrain)):
+        draft.require_revision(None, 0, "a newer snapshot or an operator's choice is published or queued")
+    elif previous is None:
+        return
+    for change_revision, change in sorted(changes, reverse=True):
+        known_revision = previous.request_revision if revision is None and previous else revision
+        draft.require_revision(known_revision, change_revision, change)
+
+
+def _iterate_undone_changes(state: ClusterState, retrain: Retrain) -> Iterator[tuple[int, str]]:
+    request, model = retrain.request, state.get_model(retrain.request.model)
+    if retrain.cancelled_revision:
+        yield retrain.cancelled_revision, f"retrain {retrain.id} was cancelled"
+    if not request.publish:
+        return
+    for other in state.list_publishing(request.model):
+        if request.snapshot.is_newer_than(other.request.snapshot):
+            is_undone = other.allows_older or other.allows_label_change
+        else:
+            is_undone = other.is_runnable or not other.request.snapshot.is_newer_than(request.snapshot)
+        if is_undone and other.id != retrain.id:
+            yield other.request_revision, f"retrain {other.id} has been submitted"
+    change, publication = f"the published version of model {request.model!r} has changed", model.publication
+    if describe_rollback(model, request.snapshot):
+        yield model.service_revision, change
+    elif publication and publication.snapshot == request.snapshot and publication.retrain_id != retrain.id:
+        yield publication.request_revision, change

@@ -1,0 +1,177 @@
+"""The course of an attempt: its files, its rounds and its outcome."""
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.control import commands
+from detnewton.control.admission import describe_refusal
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError, LowerCoverageError
+from detnewton.control.order import parse_snapshot
+from detnewton.control.outcomes import (
+    MAX_REASON_LENGTH,
+    finish_attempt,
+    interrupt_attempt,
+    report_outcome,
+    restore_result,
+)
+from detnewton.control.publication import publish_attempt
+from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Retrain
+from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL
+
+MAX_RECORDED_ROUND_COUNT = 100
+MAX_ERROR_COUNT = 2
+
+
+def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
+    """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
+    if attempt.files is None or attempt.files.digest != files.digest or attempt.shard_errors:
+        return False
+    if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
+        publication = state.get_model(retrain.request.model).publication
+        if publication is None or publication.coverage < 1:
+            return False
+        return (publication.retrain_id, publication.snapshot_key) == (retrain.id, files.snapshot_key)
+    return attempt.state is not RetrainState.FAILED
+
+
+def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing) -> None:
+    """Fix the files of the current attempt, or of a new one if it already has others."""
+    request, attempt = retrain.request, retrain.attempt
+    record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
+    is_recorded = request.publish and record is not None and record.time == request.snapshot.time
+    previous_key = record.previous_key if record and is_recorded and attempt.origin is Origin.SCHEDULE else ""
+    if isinstance(listing, FileSet) and listing.snapshot_key == previous_key:
+        listing = f"{request.snapshot.name!r} still has the files of an earlier due time"
+    if isinstance(listing, str):
+        if attempt.files is None:
+            draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
+        return
+    if attempt.files is not None:
+        if attempt.files.digest == listing.digest:
+            return
+        draft.restart_attempt(retrain.id)
+        if attempt.files.snapshot_key != listing.snapshot_key:
+            draft.update_attempt(retrain.id, verdicts={}, failed_check=None)  # They may rest on the replaced files.
+    if retrain.result and is_settled(draft.state, retrain, retrain.result, listing):
+        report_outcome(draft, restore_result(draft, retrain))
+        return
+    reserved_columns = tuple(sorted(_list_reserved_columns(draft, retrain)))
+    draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
+    if is_recorded:
+        draft.update_snapshot(request.model, request.snapshot.name, key=listing.snapshot_key)
+    if request.publish and attempt.origin is not Origin.RETURNED_DATA:
+        _supersede_retrains(draft, retrain)
+        _end_preload(draft, retrain)
+
+
+def _list_reserved_columns(draft: StateDraft, retrain: Retrain) -> set[str]:
+    """Return the labels of the other models, including those that have not converged yet."""
+    state, request = draft.state, retrain.request
+    labels = [(name, model.label) for name, model in state.models.items()]
+    others = (other for other in state.retrains.values() if other.attempt.state is not RetrainState.FAILED)
+    labels += [(other.request.model, other.request.settings.label) for other in others]
+    configured = draft.config.list_implied_columns(request.model, request.settings.label)
+    return configured | {label for name, label in labels if label is not None and name != request.model}
+
+
+def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
+    """A complete snapshot ends the retrains of older ones, except a rollback that was requested after it."""
+    snapshot = retrain.request.snapshot
+    for other in draft.state.list_publishing(retrain.request.model):
+        is_later_rollback = other.allows_older and other.request_revision > retrain.request_revision
+        if snapshot.is_newer_than(other.request.snapshot) and not is_later_rollback:
+            reason = f"superseded by retrain {retrain.id} of snapshot {snapshot.name!r}"
+            report_outcome(draft, interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason))
+
+
+def _end_preload(draft: StateDraft, retrain: Retrain) -> None:
+    request, name = retrain.request, draft.state.preloaded_snapshot
+    if name and request.model == DEFAULT_MODEL and not parse_snapshot(request.pattern, name).is_newer_than(request.snapshot):
+        draft.update_cluster(preloaded_snapshot=None)
+
+
+def record_listing(draft: StateDraft, command: commands.RecordListing) -> None:
+    apply_listing(draft, draft.state.retrains[command.retrain_id], command.listing)
+
+
+def start_attempt(draft: StateDraft, command: commands.StartAttempt) -> None:
+    draft.update_attempt(command.retrain_id, state=RetrainState.RUNNING)
+
+
+def suspend_attempt(draft: StateDraft, command: commands.SuspendAttempt) -> None:
+    reason, yielded_at = command.reason[:MAX_REASON_LENGTH], draft.now if command.is_delayed else None
+    draft.update_attempt(command.retrain_id, state=RetrainState.PENDING, reason=reason, yielded_at=yielded_at)
+
+
+def skip_snapshots(draft: StateDraft, command: commands.SkipSnapshots) -> None:
+    retrain = draft.state.retrains[command.retrain_id]
+    for name, verdict in command.verdicts.items():
+        if command.is_permanent and retrain.request.publish and not verdict.is_failure:
+            draft.update_snapshot(retrain.request.model, name, verdict=verdict)
+    verdicts, check = retrain.attempt.verdicts | command.verdicts, retrain.attempt.failed_check or command.failed_check
+    apply_listing(draft, draft.update_attempt(retrain.id, verdicts=verdicts, failed_check=check), command.files)
+
+
+def retry_attempt(draft: StateDraft, command: commands.RetryAttempt) -> None:
+    error_count = draft.state.retrains[command.retrain_id].attempt.error_count
+    if error_count < MAX_ERROR_COUNT:
+        reason = f"restarted after an {command.reason}"[:MAX_REASON_LENGTH]
+        draft.restart_attempt(command.retrain_id, reason=reason, error_count=error_count + 1)
+    else:
+        outcome = Outcome(state=RetrainState.FAILED, reason=command.reason)
+        report_outcome(draft, finish_attempt(draft, command.retrain_id, outcome))
+
+
+def fail_attempt(draft: StateDraft, command: commands.FailAttempt) -> None:
+    request = draft.state.retrains[command.retrain_id].request
+    if command.verdict and request.publish:
+        draft.update_snapshot(request.model, request.snapshot.name, verdict=command.verdict)
+    report_outcome(draft, finish_attempt(draft, command.retrain_id, command.outcome))
+
+
+def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, coverage: float) -> Outcome:
+    """Return the outcome of an attempt whose optimizer and release gate have given `outcome`."""
+    retrain = state.retrains[retrain_id]
+    if not retrain.request.publish:
+        if outcome.state is RetrainState.REJECTED:
+            outcome = replace(outcome, reason=f"converged, but the release gate would reject it: {outcome.reason}")
+        return outcome if outcome.state is RetrainState.FAILED else replace(outcome, state=RetrainState.CANDIDATE)
+    if outcome.state is RetrainState.PUBLISHED:
+        model, files = state.get_model(retrain.request.model), retrain.attempt.files
+        if refusal := describe_refusal(model, retrain):
+            raise ApiError(ErrorCode.CONFLICT, refusal)
+        served = model.publication
+        is_repetition = served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
+        if served and is_repetition and coverage < served.coverage:
+            raise LowerCoverageError(
+                ErrorCode.CONFLICT,
+                f"its coverage of {coverage:.4g} is below the {served.coverage:.4g} of version {served.version}, which "
+                "has the same files; repeat the request once the missing data is available",
+            )
+    return outcome
+
+
+def abandon_attempt(draft: StateDraft, command: commands.AbandonAttempt) -> None:
+    """A follow-up that nobody requested leaves its retrain as it was, so that another can start."""
+    retrain = draft.state.retrains[command.retrain_id]
+    if retrain.attempt.origin is Origin.RETURNED_DATA:
+        restore_result(draft, retrain)
+    else:
+        outcome = Outcome(state=RetrainState.FAILED, reason=command.reason)
+        report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.LOWER_COVERAGE))
+
+
+def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
+    retrain, added = draft.state.retrains[command.retrain_id], command.round
+    # An attempt that could not read its checkpoint has started again from round 1.
+    rounds = [*(item for item in retrain.attempt.rounds if item.round_number < added.round_number), added]
+    draft.update_attempt(
+        retrain.id, rounds=rounds[-MAX_RECORDED_ROUND_COUNT:], version=added.version, reason="queued", yielded_at=None
+    )
+    if command.outcome is not None:
+        outcome = decide_outcome(draft.state, retrain.id, command.outcome, command.coverage)
+        report_outcome(draft, retrain := finish_attempt(draft, retrain.id, outcome))
+        if outcome.state is RetrainState.PUBLISHED:
+            publish_attempt(draft, retrain, command.coverage)

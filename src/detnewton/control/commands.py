@@ -1,0 +1,179 @@
+"""The commands that change the control state. Whatever a transition needs from a file or the log is a field."""
+
+import enum
+
+import msgspec
+
+from detnewton.api import ForgetRequest, RoundOverview, WorkerStatus
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.control.state import FileSet, Sampling, TrainingRequest
+from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
+from detnewton.verdicts.ledger import Verdict
+
+Listing = FileSet | str
+"""A window's files, or why its newest snapshot is not complete."""
+
+
+class ClientCommand(msgspec.Struct, frozen=True, kw_only=True):
+    """It can arrive long after its client has repeated it elsewhere."""
+
+    revision: int | None = None
+    """The newest revision that the client knew of."""
+
+
+class AttemptCommand(msgspec.Struct, frozen=True):
+    """It has no effect unless the attempt is its retrain's current one, and unfinished."""
+
+    retrain_id: str
+    attempt_number: int
+
+
+class SubmitRetrain(ClientCommand, frozen=True):
+    request: TrainingRequest
+    listing: Listing
+    allows_older: bool = False
+    allows_label_change: bool = False
+
+
+class FireSchedule(msgspec.Struct, frozen=True):
+    request: TrainingRequest
+    listing: Listing
+    due_time: float | None
+    """None for an overdue snapshot, which uses up no due time."""
+
+
+class StartFollowUp(msgspec.Struct, frozen=True):
+    retrain_id: str
+
+
+class CancelRetrain(ClientCommand, frozen=True):
+    retrain_id: str
+
+
+class RecordListing(AttemptCommand, frozen=True):
+    """If the attempt has other files, the retrain continues with a new one."""
+
+    listing: Listing
+
+
+class StartAttempt(AttemptCommand, frozen=True):
+    pass
+
+
+class SuspendAttempt(AttemptCommand, frozen=True):
+    """The attempt returns to the queue, and keeps its saved rounds."""
+
+    reason: str
+    is_delayed: bool
+
+
+class SkipSnapshots(AttemptCommand, frozen=True):
+    """The retrain continues with a new attempt, without these older snapshots."""
+
+    verdicts: dict[str, Verdict]
+    is_permanent: bool
+    failed_check: FailedCheck | None
+    files: FileSet
+
+
+class RetryAttempt(AttemptCommand, frozen=True):
+    """An unexpected exception, such as a lack of memory, has ended the attempt."""
+
+    reason: str
+
+
+class AbandonAttempt(AttemptCommand, frozen=True):
+    """Its last round has raised `LowerCoverageError`."""
+
+    reason: str
+
+
+class CommitRound(AttemptCommand, frozen=True):
+    round: RoundOverview
+    outcome: Outcome | None = None
+    coverage: float = 1.0
+    """Of the round's model."""
+
+
+class FailAttempt(AttemptCommand, frozen=True):
+    outcome: Outcome
+    verdict: Verdict | None = None
+    """On the newest snapshot, if the failure depends only on its rows."""
+
+
+class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
+    """The last round of a converged attempt, as the version log has it."""
+
+    version: int
+    model: str
+    retrain_id: str
+    snapshot: str
+    state: RetrainState
+    """The attempt's outcome."""
+    label: str | None
+    coverage: float
+    sampling: Sampling
+
+
+class Decision(enum.StrEnum):
+    REVERT = "revert"
+    OVERRIDE = "override"
+    PROMOTION = "promotion"
+
+
+class PublishVersion(ClientCommand, frozen=True):
+    decision: Decision
+    source: TrainedVersion
+    named_version: int
+    """`source.version`, or the copy of it that the client named."""
+    version: int
+    """The new one."""
+
+
+class ConfirmVersion(ClientCommand, frozen=True):
+    """A client repeats a `PublishVersion` that has been applied."""
+
+    source: TrainedVersion
+
+
+class ResetWatermark(ClientCommand, frozen=True):
+    model: str
+
+
+class DeleteModel(ClientCommand, frozen=True):
+    model: str
+
+
+class SetSchedule(ClientCommand, frozen=True):
+    model: str
+    settings: ScheduleSettings | None
+    """None returns to the configured ones."""
+
+
+class EndScheduledRetrains(msgspec.Struct, frozen=True):
+    model: str
+
+
+class PreloadSnapshot(ClientCommand, frozen=True):
+    snapshot: str
+
+
+class UpdateWorkers(msgspec.Struct, frozen=True):
+    connected: list[WorkerStatus]
+
+
+class ForgetWorkers(ClientCommand, frozen=True):
+    selection: ForgetRequest
+
+
+class RestoreCluster(msgspec.Struct, frozen=True):
+    """The state was stored under another `cluster_id`."""
+
+    cluster_id: str
+    published: dict[int, TrainedVersion]
+    """By each version that the restored log has in service."""
+
+
+Command = (
+    ClientCommand | AttemptCommand | FireSchedule | StartFollowUp | EndScheduledRetrains | UpdateWorkers | RestoreCluster
+)

@@ -1,0 +1,81 @@
+"""The state while one command is applied."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.errors import ApiError
+from detnewton.control.state import ClusterState, Retrain, SnapshotRecord
+from detnewton.formats.settings import DEFAULT_MODEL
+
+MAX_MODEL_COUNT = 100
+MAX_SNAPSHOT_COUNT = 2100
+"""For each model. It exceeds the number of snapshots that the largest window looks back."""
+
+
+class StateDraft:
+    """Each method replaces `state` by a changed copy, so a refused command leaves no trace."""
+
+    def __init__(self, state: ClusterState, config: DeploymentConfig, now: float) -> None:
+        self.state = state
+        self.config = config
+        self.now = now
+
+    def update_cluster(self, **changes: Any) -> None:
+        self.state = replace(self.state, **changes)
+
+    def advance_revision(self) -> int:
+        self.update_cluster(revision=self.state.revision + 1)
+        return self.state.revision
+
+    def require_revision(self, revision: int | None, change_revision: int, change: str) -> None:
+        """Refuse a write that would undo `change`, unless its `revision` is at least `change_revision`."""
+        if revision is None or not change_revision <= revision <= self.state.revision:
+            raise ApiError(
+                ErrorCode.CONFLICT,
+                f"{change}, and this request may be a delayed copy of an earlier one; "
+                f"to apply it now, send it with ?revision={self.state.revision}",
+            )
+
+    def is_informed(self, revision: int | None, change_revision: int) -> bool:
+        """Return whether a write that finds its effect in place is known to have been sent after that change.
+
+        It then counts as a change itself, so that no write that was sent before it can undo what it has confirmed.
+        """
+        return revision is not None and change_revision <= revision <= self.state.revision
+
+    def update_model(self, name: str, **changes: Any) -> None:
+        models = self.state.models
+        if name not in models and len({DEFAULT_MODEL, name, *models}) > MAX_MODEL_COUNT:
+            raise ApiError(ErrorCode.CONFLICT, f"model {name!r} would exceed the limit of {MAX_MODEL_COUNT} models")
+        if (model := replace(self.state.get_model(name), **changes)) != models.get(name):
+            self.update_cluster(models=models | {name: model})
+
+    def update_schedule(self, model_name: str, **changes: Any) -> None:
+        self.update_model(model_name, schedule=replace(self.state.get_model(model_name).schedule, **changes))
+
+    def update_snapshot(self, model_name: str, snapshot: str, **changes: Any) -> None:
+        records = self.state.get_model(model_name).snapshots.copy()
+        records[snapshot] = replace(records.pop(snapshot, SnapshotRecord()), **changes)
+        if len(records) > MAX_SNAPSHOT_COUNT:
+            del records[next(iter(records))]
+        self.update_model(model_name, snapshots=records)
+
+    def put_retrain(self, retrain: Retrain) -> Retrain:
+        if retrain != self.state.retrains.get(retrain.id):
+            self.update_cluster(retrains=self.state.retrains | {retrain.id: retrain})
+        return retrain
+
+    def update_retrain(self, retrain_id: str, **changes: Any) -> Retrain:
+        return self.put_retrain(replace(self.state.retrains[retrain_id], **changes))
+
+    def update_attempt(self, retrain_id: str, **changes: Any) -> Retrain:
+        return self.update_retrain(retrain_id, attempt=replace(self.state.retrains[retrain_id].attempt, **changes))
+
+    def restart_attempt(self, retrain_id: str, **changes: Any) -> Retrain:
+        """Replace the unfinished attempt by one that starts at round 1, and keeps its position in the queue."""
+        number = self.state.retrains[retrain_id].attempt_count + 1
+        self.update_retrain(retrain_id, attempt_count=number)
+        return self.update_attempt(retrain_id, number=number, rounds=[], version=None, **changes)

@@ -1,0 +1,37 @@
+"""Deleting a model, and continuing after a restore. Both discard history, so no earlier write is accepted later."""
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.control.commands import DeleteModel, RestoreCluster
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.publication import choose_version
+
+_REVISIONS_PER_SECOND = 1000
+"""It exceeds the rate of commits, so the revisions after a restore are above those that the backup has missed."""
+
+
+def delete_model(draft: StateDraft, command: DeleteModel) -> None:
+    state = draft.state
+    if (model := state.models.get(command.model)) is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"model {command.model!r} does not exist")
+    retrains = {key: retrain for key, retrain in state.retrains.items() if retrain.request.model != command.model}
+    revisions = [retrain.request_revision for key, retrain in state.retrains.items() if key not in retrains]
+    change_revision = max(model.service_revision, model.schedule.override_revision, *revisions)
+    draft.require_revision(command.revision, change_revision, f"model {command.model!r} has been changed")
+    models = {name: other for name, other in state.models.items() if name != command.model}
+    draft.update_cluster(models=models, retrains=retrains, minimum_revision=draft.advance_revision())
+
+
+def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
+    revision = max(draft.state.revision + 1, int(draft.now * _REVISIONS_PER_SECOND))
+    draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
+    for version, source in command.published.items():
+        publication = draft.state.get_model(source.model).publication
+        if publication and publication.retrain_id in (source.retrain_id, draft.state.aliases.get(source.retrain_id)):
+            draft.update_model(source.model, publication=replace(publication, version=version))
+        else:  # The backup has skipped the damaged entry of a later publication.
+            choose_version(draft, source, version)
+    for name in draft.state.models.keys() - {source.model for source in command.published.values()}:
+        draft.update_model(name, publication=None)

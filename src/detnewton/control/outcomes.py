@@ -1,0 +1,110 @@
+"""The end of an attempt, what its model records of it, and the expiry of finished retrains."""
+
+from collections import defaultdict
+
+from detnewton.control.draft import StateDraft
+from detnewton.control.state import Interruption, Origin, Retrain, Sampling
+from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
+from detnewton.verdicts.ledger import Verdict, compute_settings_digest
+
+MAX_REASON_LENGTH = 4000
+RETAINED_RETRAIN_COUNT = 100
+_MODEL_MEASURES = GateMeasure.EXPECTED_LOG_LOSS, GateMeasure.BASELINE
+"""A failure of these says nothing about the newest snapshot."""
+
+
+def finish_attempt(
+    draft: StateDraft, retrain_id: str, outcome: Outcome, interruption: Interruption | None = None
+) -> Retrain:
+    retrain = draft.update_attempt(
+        retrain_id,
+        state=outcome.state,
+        reason=outcome.reason[:MAX_REASON_LENGTH],
+        is_input_error=outcome.is_input_error,
+        gate=outcome.gate,
+        shard_errors=outcome.shard_errors,
+        finished_at=draft.now,
+        interruption=interruption,
+    )
+    request = retrain.request
+    if outcome.state is not RetrainState.FAILED and draft.state.get_model(request.model).publication is None:
+        draft.update_model(request.model, label=request.settings.label)
+    if request.publish:
+        _record_sampling(draft, retrain)
+        _record_verdict(draft, retrain)
+    return retrain
+
+
+def interrupt_attempt(draft: StateDraft, retrain: Retrain, interruption: Interruption, reason: str) -> Retrain:
+    """A superseded follow-up that nobody requested leaves its retrain as it was."""
+    if retrain.attempt.origin is Origin.RETURNED_DATA and interruption is Interruption.SUPERSEDED:
+        return restore_result(draft, retrain)
+    return finish_attempt(draft, retrain.id, Outcome(state=RetrainState.FAILED, reason=reason), interruption)
+
+
+def restore_result(draft: StateDraft, retrain: Retrain) -> Retrain:
+    """Discard the current attempt, which has nothing to add to the last converged one."""
+    assert retrain.result is not None
+    return draft.update_retrain(retrain.id, attempt=retrain.result, result=None)
+
+
+def report_outcome(draft: StateDraft, retrain: Retrain) -> None:
+    """Make the finished `retrain` the one that `status` and the metrics show for its model.
+
+    A follow-up that nobody requested needs an operator only if it was rejected, and hides no other retrain's failure.
+    """
+    attempt = retrain.attempt
+    if retrain.request.publish and (attempt.origin is not Origin.RETURNED_DATA or attempt.state is RetrainState.REJECTED):
+        model = draft.state.get_model(retrain.request.model)
+        last = draft.state.retrains.get(model.last_retrain_id, retrain)
+        needs_operator = model.last_outcome is not RetrainState.PUBLISHED and not last.attempt.interruption
+        if not (attempt.origin is Origin.RETURNED_DATA and last.id != retrain.id and needs_operator):
+            draft.update_model(retrain.request.model, last_retrain_id=retrain.id, last_outcome=attempt.state)
+
+
+def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
+    """A request that failed before its first round may be a mistake, and an interrupted one corrects no other."""
+    request, attempt = retrain.request, retrain.attempt
+    record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
+    is_stated = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
+    if is_stated and not (attempt.interruption and record and record.sampling):
+        draft.update_snapshot(request.model, request.snapshot.name, sampling=Sampling.from_settings(request.settings))
+
+
+def _record_verdict(draft: StateDraft, retrain: Retrain) -> None:
+    request, attempt = retrain.request, retrain.attempt
+    if attempt.files is None:
+        return
+    model, name, key = draft.state.get_model(request.model), request.snapshot.name, attempt.files.snapshot_key
+    checks = attempt.gate.failed_checks if attempt.gate else []
+    causes = [check.message for check in checks if check.measure not in _MODEL_MEASURES]
+    if attempt.state is RetrainState.REJECTED and causes and not attempt.shard_errors:
+        # Before the first publication, the older snapshots are the baseline. They may be wrong, and must age out.
+        verdict = Verdict(key, "; ".join(causes), is_replaced=model.publication is not None)
+        draft.update_snapshot(request.model, name, verdict=verdict)
+    elif attempt.is_input_error:
+        stored = record.verdict if (record := model.snapshots.get(name)) else None
+        if stored is None or stored.key != key or stored.settings_digest:
+            verdict = Verdict(key, attempt.reason, True, compute_settings_digest(request.settings))
+            draft.update_snapshot(request.model, name, verdict=verdict)
+
+
+def expire_retrains(draft: StateDraft) -> None:
+    """Delete the oldest finished retrains of the target that has the most, except those that a model refers to."""
+    state = draft.state
+    finished = [retrain for retrain in state.retrains.values() if retrain.is_finished]
+    if (excess_count := len(finished) - RETAINED_RETRAIN_COUNT) <= 0:
+        return
+    pinned_ids = {model.last_retrain_id for model in state.models.values()}
+    pinned_ids |= {model.publication.retrain_id for model in state.models.values() if model.publication}
+    targets: dict[tuple[str, bool], list[Retrain]] = defaultdict(list)
+    for retrain in sorted(finished, key=lambda item: (item.attempt.finished_at or 0.0, item.request_revision)):
+        targets[retrain.target].append(retrain)
+    # A target's newest retrain stays too, so that its client can read the outcome.
+    groups = [[retrain for retrain in group[:-1] if retrain.id not in pinned_ids] for group in targets.values()]
+    retrains = state.retrains.copy()
+    for _ in range(min(excess_count, sum(map(len, groups)))):
+        expired = retrains.pop(max(groups, key=len).pop(0).id)
+        if expired.cancelled_revision > draft.state.get_model(expired.request.model).expired_cancellation_revision:
+            draft.update_model(expired.request.model, expired_cancellation_revision=expired.cancelled_revision)
+    draft.update_cluster(retrains=retrains)

@@ -1,0 +1,140 @@
+"""Decides what happens next, from the stored state and what the leader observes. A new leader does the same."""
+
+from collections.abc import Iterator, Mapping, Set
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control import commands
+from detnewton.control.commands import Command, Listing
+from detnewton.control.schedule import Discovery, find_due_retrain, get_settings
+from detnewton.control.state import ClusterState, Interruption, Origin, Retrain
+from detnewton.control.transitions import apply_command
+from detnewton.formats.reports import RetrainState
+
+YIELD_SECONDS = 15.0
+
+
+class Activity(NamedTuple):
+    """Of a running attempt, since it last started or resumed."""
+
+    delay: str | None = None
+    """Why it cannot advance."""
+    delay_seconds: float = 0.0
+    training_seconds: float = 0.0
+    """Since it first saved a round."""
+
+
+class DueListing(NamedTuple):
+    """The files of what `find_due_retrain` returned before they were listed."""
+
+    retrain_id: str
+    listing: Listing
+    discovery: Discovery | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Observations:
+    listings: Mapping[tuple[str, int], Listing] = field(default_factory=dict)
+    """By retrain id and attempt number."""
+    due_listings: Mapping[str, DueListing] = field(default_factory=dict)
+    """By model."""
+    activities: Mapping[str, Activity] = field(default_factory=dict)
+    """By retrain id."""
+    returned_ids: Set[str] = frozenset()
+    """The partial retrains whose missing data can be read again."""
+    max_running_count: int = 1
+    """How many retrains the workers can serve at once."""
+
+
+def plan_commands(
+    state: ClusterState, observations: Observations, config: DeploymentConfig, now: float
+) -> list[Command]:
+    """Return the next commands. Which attempts run is decided only when nothing else is due; see `apply_plan`."""
+    planned: list[Command] = [commands.RecordListing(*key, listing) for key, listing in observations.listings.items()]
+    for name, listed in observations.due_listings.items():
+        due = find_due_retrain(state, config, name, listed.discovery, now)
+        if due is not None and due.request.compute_id() == listed.retrain_id:
+            planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time))
+    if observations.returned_ids and not planned:
+        partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
+        planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
+    scheduled = {item.request.model for item in state.list_unfinished() if item.attempt.origin is Origin.SCHEDULE}
+    paused_names = sorted(name for name in scheduled if not get_settings(state, config, name).enabled)
+    planned += map(commands.EndScheduledRetrains, paused_names)
+    return planned or list(_plan_running_attempts(state, observations, config))
+
+
+def apply_plan(state: ClusterState, observations: Observations, config: DeploymentConfig, now: float) -> ClusterState:
+    """Apply the commands that `observations` cause, and then those that follow from them."""
+    while planned := plan_commands(state, observations, config, now):
+        for command in planned:
+            state = apply_command(state, command, config, now)
+        observations = Observations(max_running_count=observations.max_running_count)
+    return state
+
+
+def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: float) -> list[Retrain]:
+    """Return the retrains that get a follow-up if their missing data returns; at most one for each model."""
+    busy_targets = {retrain.target for retrain in state.retrains.values() if retrain.is_runnable}
+    publications = (model.publication for model in state.models.values())
+    return [
+        retrain
+        for publication in publications
+        if publication and publication.coverage < 1 and publication.chosen_version is None
+        if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
+        if retrain.attempt.state is RetrainState.PUBLISHED or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
+        if retrain.attempt.files and retrain.cancelled_revision <= retrain.request_revision
+        if now < retrain.requested_at + config.timing.deadline_seconds
+    ]
+
+
+def list_queue(state: ClusterState) -> list[Retrain]:
+    """Return the unfinished retrains: the running ones, the runnable ones in their order, then the waiting ones."""
+
+    def get_rank(retrain: Retrain) -> tuple[bool, int, float]:
+        is_running = retrain.attempt.state is RetrainState.RUNNING
+        return not is_running, -retrain.request.priority, retrain.attempt.yielded_at or 0.0
+
+    unfinished = state.list_unfinished()
+    waiting = [retrain for retrain in unfinished if not retrain.is_runnable]
+    return sorted((retrain for retrain in unfinished if retrain.is_runnable), key=get_rank) + waiting
+
+
+def _plan_running_attempts(
+    state: ClusterState, observations: Observations, config: DeploymentConfig
+) -> Iterator[Command]:
+    """Yield one start, with the suspension that makes room for it. A target has one checkpoint, so it runs one."""
+    running = state.list_running()
+    queued = [item for item in list_queue(state) if item.is_runnable and item.attempt.state is RetrainState.PENDING]
+
+    def list_startable(replaced: Retrain | None) -> list[Retrain]:
+        busy_targets = {retrain.target for retrain in running if retrain is not replaced}
+        return [retrain for retrain in queued if retrain.target not in busy_targets]
+
+    if len(running) < observations.max_running_count and (startable := list_startable(None)):
+        yield commands.StartAttempt(startable[0].id, startable[0].attempt.number)
+        return
+    for retrain in sorted(running, key=lambda item: item.request.priority):
+        activity = observations.activities.get(retrain.id, Activity())
+        if successor := _find_successor(retrain, list_startable(retrain), activity, config):
+            reason = activity.delay or f"preempted by retrain {successor.id}"
+            yield commands.SuspendAttempt(retrain.id, retrain.attempt.number, reason, activity.delay is not None)
+            yield commands.StartAttempt(successor.id, successor.attempt.number)
+            return
+
+
+def _find_successor(
+    running: Retrain, queued: list[Retrain], activity: Activity, config: DeploymentConfig
+) -> Retrain | None:
+    """Return the retrain to which `running` must yield now. See journal/delayed-and-partial-retrains.md."""
+    if not queued:
+        return None
+    if (first := queued[0]).request.priority > running.request.priority:
+        # The data of one that has yielded may have returned. Counting from a saved round guarantees progress.
+        has_had_turn = max(activity.delay_seconds, activity.training_seconds) >= YIELD_SECONDS
+        return first if first.attempt.yielded_at is None or has_had_turn else None
+    successor, limit_seconds = min(queued, key=lambda retrain: retrain.attempt.yielded_at or 0.0), YIELD_SECONDS
+    if running.request.priority > 0 and successor.attempt.yielded_at is not None:
+        limit_seconds += config.timing.straggler_timeout_seconds  # Its timeouts get to expire without interruption.
+    return successor if activity.delay_seconds >= limit_seconds else None

@@ -1,0 +1,211 @@
+"""Changes of the model in service, and the watermark that makes an operator's decision hold."""
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.control import admission
+from detnewton.control.commands import ConfirmVersion, Decision, PublishVersion, ResetWatermark, TrainedVersion
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.order import resolve_snapshot
+from detnewton.control.outcomes import interrupt_attempt
+from detnewton.control.state import ClusterState, Interruption, Origin, Publication, Retrain, SnapshotId
+from detnewton.formats.reports import RetrainState
+
+
+def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> None:
+    """Put the last round of the finished `retrain` in service."""
+    request, attempt, model = retrain.request, retrain.attempt, draft.state.get_model(retrain.request.model)
+    assert attempt.version is not None and attempt.files is not None
+    changes_label = admission.get_served_label(model) not in (None, request.settings.label)
+    is_rollback = admission.describe_rollback(model, request.snapshot) is not None
+    publication = Publication(
+        version=attempt.version,
+        retrain_id=retrain.id,
+        snapshot=request.snapshot,
+        coverage=coverage,
+        snapshot_key=attempt.files.snapshot_key,
+        request_revision=retrain.request_revision,
+    )
+    if is_rollback:
+        draft.update_model(request.model, watermarks=model.newest_times)
+    if is_rollback or changes_label:
+        draft.update_model(request.model, decision_revision=max(model.decision_revision, retrain.request_revision))
+    _replace_publication(draft, request.model, publication, request.settings.label, request.pattern)
+    _end_refused_retrains(draft, request.model)
+
+
+def publish_version(draft: StateDraft, command: PublishVersion) -> None:
+    source, model = command.source, draft.state.get_model(command.source.model)
+    retrain = _find_retrain(draft.state, source)
+    _check_revision(draft, command)
+    if command.decision is Decision.OVERRIDE:
+        _check_override(draft.state, source)
+    label = admission.get_served_label(model)
+    if source.state is RetrainState.CANDIDATE and label not in (None, source.label):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"model {source.model!r} predicts the label {label!r}, and candidate version {source.version} predicts "
+            f"{source.label!r}; to change the label, retrain with allow_label_change (--allow-label-change)",
+        )
+    if retrain and retrain.attempt.version == source.version and source.state is not RetrainState.PUBLISHED:
+        action = "published by an operator, although the release gate rejected it"
+        if source.state is RetrainState.CANDIDATE:
+            action = f"promoted by an operator from version {source.version}"
+        reason = f"{action}: {retrain.attempt.reason}"
+        draft.update_attempt(retrain.id, state=RetrainState.PUBLISHED, version=command.version, reason=reason)
+    unfinished = draft.state.list_publishing(source.model)
+    before = StateDraft(draft.state, draft.config, draft.now)
+    choose_version(draft, source, command.version)
+    for other in unfinished if command.revision is not None else ():
+        if draft.state.retrains[other.id].is_finished and other.attempt.origin is Origin.REQUEST:
+            before.require_revision(command.revision, other.request_revision, f"retrain {other.id} has been submitted")
+
+
+def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> None:
+    """Put a copy of `source` in service as `version`, by an operator's decision."""
+    retrain, (snapshot, pattern) = _find_retrain(draft.state, source), _identify_snapshot(draft.state, source)
+    attempts = (retrain.attempt, retrain.result) if retrain else ()
+    files = next((a.files for a in attempts if a and a.rounds and a.rounds[-1].version == source.version), None)
+    publication = Publication(
+        version=version,
+        retrain_id=retrain.id if retrain else source.retrain_id,
+        snapshot=snapshot,
+        coverage=source.coverage,
+        snapshot_key=files.snapshot_key if files else "",
+        chosen_version=source.version,
+    )
+    _replace_publication(draft, source.model, publication, source.label, pattern)
+    draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
+    _record_decision(draft, source.model)
+    if last := draft.state.retrains.get(draft.state.get_model(source.model).last_retrain_id):
+        is_withheld, last_snapshot = source.state is not RetrainState.PUBLISHED, last.request.snapshot
+        if snapshot.is_newer_than(last_snapshot) or (is_withheld and not last_snapshot.is_newer_than(snapshot)):
+            draft.update_model(source.model, last_outcome=RetrainState.PUBLISHED)
+    for other in draft.state.list_unfinished():
+        # Their warm start and their verdicts rest on the replaced model. A candidate's checkpoint has its own.
+        attempt = other.attempt
+        has_started = attempt.state is RetrainState.RUNNING or attempt.rounds or attempt.verdicts
+        if other.request.model == source.model and has_started and (other.request.publish or not attempt.rounds):
+            reason = f"restarted, because version {version} was published"
+            draft.restart_attempt(other.id, reason=reason, verdicts={}, failed_check=None)
+
+
+def confirm_version(draft: StateDraft, command: ConfirmVersion) -> None:
+    model = draft.state.get_model(command.source.model)
+    if model.publication and model.publication.chosen_version == command.source.version:
+        rollbacks = [retrain for retrain in draft.state.list_publishing(command.source.model) if retrain.allows_older]
+        known_revision = max([model.service_revision, *(retrain.request_revision for retrain in rollbacks)])
+        if draft.is_informed(command.revision, known_revision):
+            _record_decision(draft, command.source.model)
+
+
+def reset_watermark(draft: StateDraft, command: ResetWatermark) -> None:
+    """Let every snapshot that is newer than the one in service publish again."""
+    model = draft.state.get_model(command.model)
+    if model.publication is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"model {command.model!r} has no published version")
+    time = model.publication.snapshot.time
+    times = {time.scale: time.value} if time else {}
+    if model.newest_times != times:
+        change = f"the published version of model {command.model!r} has changed"
+        draft.require_revision(command.revision, model.service_revision, change)
+        revision = draft.advance_revision()
+        draft.update_model(
+            command.model, newest_times=times, watermarks=times, service_revision=revision, decision_revision=revision
+        )
+        draft.update_schedule(command.model, last_snapshot=None)
+
+
+def _find_retrain(state: ClusterState, source: TrainedVersion) -> Retrain | None:
+    return state.retrains.get(state.aliases.get(source.retrain_id, source.retrain_id))
+
+
+def _identify_snapshot(state: ClusterState, source: TrainedVersion) -> tuple[SnapshotId, str]:
+    if retrain := _find_retrain(state, source):
+        return retrain.request.snapshot, retrain.request.pattern
+    return resolve_snapshot(state.get_model(source.model), source.snapshot)
+
+
+def _check_revision(draft: StateDraft, command: PublishVersion) -> None:
+    """Without a revision, all that is known is that the request was sent after the version that it names."""
+    name, revision = command.source.model, command.revision
+    model = draft.state.get_model(name)
+    if revision is not None:
+        change = f"the published version of model {name!r} has changed since revision {revision}"
+        draft.require_revision(revision, model.service_revision, change)
+    elif model.publication and model.publication.version > command.named_version:
+        change = f"version {model.publication.version} was published after version {command.named_version}"
+        draft.require_revision(None, 0, change)
+    retrain = _find_retrain(draft.state, command.source)
+    # An override names no version, so it may have meant an earlier attempt's model.
+    if command.decision is Decision.OVERRIDE and retrain and (revision is not None or retrain.result):
+        change = f"retrain {retrain.id} has been submitted again"
+        draft.require_revision(revision, retrain.attempt.queue_position, change)
+
+
+def _check_override(state: ClusterState, source: TrainedVersion) -> None:
+    """An override waives the release gate and the watermark, but no other rule."""
+    model, retrain = state.get_model(source.model), _find_retrain(state, source)
+    if (publication := model.publication) is None:
+        return
+    refusal = None
+    if not (retrain and retrain.allows_older):
+        refusal = admission.describe_order_conflict(_identify_snapshot(state, source)[0], publication.snapshot)
+    if not (retrain and retrain.allows_label_change):
+        refusal = refusal or admission.describe_label_change(source.model, source.label, model.label)
+    if retrain and publication.chosen_version is None:
+        refusal = refusal or admission.describe_later_request(model, retrain)
+    if refusal:
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"retrain {source.retrain_id} cannot be overridden: {refusal}. "
+            f"To publish its model anyway, revert to version {source.version}",
+        )
+
+
+def _replace_publication(
+    draft: StateDraft, model_name: str, publication: Publication, label: str | None, pattern: str
+) -> None:
+    model, name, time = draft.state.get_model(model_name), publication.snapshot.name, publication.snapshot.time
+    newest_times = model.newest_times
+    if time is not None:
+        newest_times = newest_times | {time.scale: max(time.value, newest_times.get(time.scale, time.value))}
+    draft.update_model(
+        model_name,
+        publication=publication,
+        label=label or model.label,
+        pattern=pattern or model.pattern,
+        newest_times=newest_times,
+        service_revision=draft.advance_revision(),
+    )
+    if (record := model.snapshots.get(name)) is None or record.time is None:
+        draft.update_snapshot(model_name, name, time=time)
+    if record and record.verdict and publication.snapshot_key in ("", record.verdict.key):
+        draft.update_snapshot(model_name, name, verdict=None)
+
+
+def _record_decision(draft: StateDraft, model_name: str) -> None:
+    model, revision = draft.state.get_model(model_name), draft.advance_revision()
+    assert model.publication is not None
+    draft.update_model(
+        model_name,
+        publication=replace(model.publication, request_revision=revision),
+        watermarks=model.newest_times,
+        service_revision=revision,
+        decision_revision=revision,
+    )
+    _end_refused_retrains(draft, model_name)
+
+
+def _end_refused_retrains(draft: StateDraft, model_name: str) -> None:
+    """Keep the invariant that every unfinished retrain may publish."""
+    model = draft.state.get_model(model_name)
+    assert model.publication is not None
+    for retrain in draft.state.list_publishing(model_name):
+        if retrain.request_revision < model.decision_revision:
+            retrain = draft.update_retrain(retrain.id, allows_older=False, allows_label_change=False)
+        if refusal := admission.describe_refusal(model, retrain):
+            prefix = f"superseded by version {model.publication.version}"
+            reason = refusal if refusal.startswith(prefix) else f"{prefix}: {refusal}"
+            interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason)

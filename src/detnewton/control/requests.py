@@ -1,0 +1,195 @@
+"""Submitting, repeating and cancelling a retrain."""
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.control import admission
+from detnewton.control.attempts import apply_listing, is_settled
+from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.outcomes import finish_attempt, interrupt_attempt, report_outcome
+from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Retrain, TrainingRequest
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import Outcome, RetrainState
+
+MAX_QUEUED_COUNT = 32
+"""For each target, so that neither a sweep nor another model can use up a model's limit."""
+MAX_WAITING_COUNT = 8
+_RECORDED_MANIFEST_COUNT = 100
+
+
+def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
+    state, request = draft.state, command.request
+    previous, last = state.retrains.get(request.compute_id()), admission.find_last_queued(state, request.model)
+    # It may supersede a retrain that was permitted to make the same change.
+    inherits_label = last and last.allows_label_change and last.request.settings.label == request.settings.label
+    retrain = replace(
+        build_retrain(draft, request, Origin.REQUEST),
+        allows_older=command.allows_older,
+        allows_label_change=command.allows_label_change or bool(inherits_label),
+    )
+    if previous and previous.is_finished and is_repetition(state, previous, command.listing, command.allows_older):
+        _confirm_publication(draft, previous, command.revision)
+        return
+    if previous and previous.request.manifest != request.manifest:
+        retrain = _replace_manifest(draft, retrain, previous, command.revision)
+    if previous and not previous.is_finished:
+        _merge_request(draft, retrain, previous, command)
+    else:
+        admission.check_admission(state, retrain)
+        admission.check_revision(draft, retrain, command.revision)
+        enqueue_retrain(draft, retrain, command.listing)
+
+
+def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -> Retrain:
+    """Return the retrain of `request` with a new attempt, as it will be stored at the next revision."""
+    retrain_id, revision = request.compute_id(), draft.state.revision + 1
+    attempt = Attempt(number=1, origin=origin, submitted_at=draft.now, queue_position=revision)
+    retrain = Retrain(id=retrain_id, request=request, attempt=attempt, requested_at=draft.now, request_revision=revision)
+    if (previous := draft.state.retrains.get(retrain_id)) is None:
+        return retrain
+    has_converged = previous.is_finished and previous.attempt.state is not RetrainState.FAILED
+    result, number = previous.attempt if has_converged else previous.result, previous.attempt_count + 1
+    return replace(
+        retrain,
+        attempt=replace(attempt, number=number, is_follow_up=bool(result and result.shard_errors)),
+        result=result,
+        attempt_count=number,
+        is_resubmitted=True,
+        replaced_manifests=previous.replaced_manifests,
+        cancelled_revision=previous.cancelled_revision,
+    )
+
+
+def is_repetition(state: ClusterState, finished: Retrain, listing: Listing, allows_older: bool) -> bool:
+    """Return whether the outcome of `finished` also answers a request that has found `listing`."""
+    request, attempt = finished.request, finished.attempt
+    if isinstance(listing, FileSet) and is_settled(state, finished, attempt, listing):
+        return True
+    if allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED or attempt.files is None:
+        return False
+    model = state.get_model(request.model)
+    if not (admission.describe_rollback(model, request.snapshot) or admission.describe_queue_conflict(state, finished)):
+        return False
+    # It may not run again. Only a request with new data has to be told so.
+    return isinstance(listing, FileSet) and (
+        listing.snapshot_key == attempt.files.snapshot_key
+        and listing.window_keys.items() <= attempt.files.window_keys.items()
+    )
+
+
+def enqueue_retrain(draft: StateDraft, retrain: Retrain, listing: Listing) -> None:
+    request = retrain.request
+    draft.advance_revision()
+    draft.update_model(request.model)
+    draft.put_retrain(retrain)
+    if request.publish:
+        _record_time(draft, retrain)
+    apply_listing(draft, retrain, listing)
+    queued = [other for other in draft.state.list_unfinished() if other.target == retrain.target]
+    waiting = [other for other in queued if not other.is_runnable]
+    if request.publish and len(waiting) > MAX_WAITING_COUNT:
+        reason = f"{MAX_WAITING_COUNT} later retrains also wait for a snapshot"
+        report_outcome(draft, finish_attempt(draft, waiting[0].id, Outcome(state=RetrainState.FAILED, reason=reason)))
+    elif len(queued) > MAX_QUEUED_COUNT:
+        message = f"{MAX_QUEUED_COUNT} retrains of model {request.model!r} are queued; wait or cancel one"
+        raise ApiError(ErrorCode.CONFLICT, message)
+
+
+def _record_time(draft: StateDraft, retrain: Retrain) -> None:
+    """If the name has recurred, the files that appear under it are no longer those of its earlier time."""
+    model_name, snapshot = retrain.request.model, retrain.request.snapshot
+    record = draft.state.get_model(model_name).snapshots.get(snapshot.name)
+    if record is not None and record.time == snapshot.time:
+        return
+    previous_key = (record.key or record.previous_key) if record and record.time else ""
+    draft.update_snapshot(model_name, snapshot.name, time=snapshot.time, key="", previous_key=previous_key)
+    for other in draft.state.list_publishing(model_name):
+        is_replaced = other.request.snapshot.name == snapshot.name and snapshot.is_newer_than(other.request.snapshot)
+        if is_replaced and not other.is_runnable:
+            interrupt_attempt(draft, other, Interruption.SUPERSEDED, f"superseded by retrain {retrain.id}")
+
+
+def _compute_manifest_digest(request: TrainingRequest) -> str:
+    return compute_digest(encode_value(request.manifest))[:16]
+
+
+def _replace_manifest(draft: StateDraft, retrain: Retrain, previous: Retrain, revision: int | None) -> Retrain:
+    if revision is not None or _compute_manifest_digest(retrain.request) in previous.replaced_manifests:
+        change = f"retrain {retrain.id} has been submitted with another manifest"
+        draft.require_revision(revision, previous.request_revision, change)
+    digests = *previous.replaced_manifests, _compute_manifest_digest(previous.request)
+    return replace(retrain, replaced_manifests=digests[-_RECORDED_MANIFEST_COUNT:])
+
+
+def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, command: SubmitRetrain) -> None:
+    """A request that adds nothing, and may be a copy of the one that is being served, keeps that one's revision."""
+    attempt, listing = unfinished.attempt, command.listing
+    is_requested = attempt.origin is not Origin.RETURNED_DATA
+    retrain = replace(
+        retrain,
+        attempt=replace(attempt, origin=Origin.REQUEST),
+        attempt_count=unfinished.attempt_count,
+        is_resubmitted=unfinished.is_resubmitted,
+        allows_older=retrain.allows_older or unfinished.allows_older,
+        allows_label_change=retrain.allows_label_change or unfinished.allows_label_change,
+    )
+    has_new_manifest = retrain.request.manifest != unfinished.request.manifest
+    permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
+    if has_new_manifest or permissions[0] != permissions[1]:
+        admission.check_revision(draft, retrain, command.revision)
+    elif not draft.is_informed(command.revision, unfinished.request_revision):
+        requested_at = unfinished.requested_at if is_requested else draft.now
+        retrain = replace(unfinished, attempt=retrain.attempt, requested_at=requested_at)
+    if retrain.request_revision > draft.state.revision:
+        draft.advance_revision()
+    draft.put_retrain(retrain)
+    if has_new_manifest:
+        draft.update_retrain(retrain.id, is_resubmitted=True)
+        retrain = draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={})
+    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
+    files = retrain.attempt.files
+    if files is None or (isinstance(listing, FileSet) and listing.snapshot_key != files.snapshot_key):
+        apply_listing(draft, retrain, listing)
+
+
+def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | None) -> None:
+    model = draft.state.get_model(retrain.request.model)
+    publication = model.publication
+    if not (retrain.request.publish and publication and publication.retrain_id == retrain.id):
+        return
+    if draft.is_informed(revision, model.service_revision):
+        draft.update_model(retrain.request.model, service_revision=(current := draft.advance_revision()))
+        # A repetition ends no queued retrain, so it counts as the latest request only if there is none.
+        if not draft.state.list_publishing(retrain.request.model):
+            draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))
+            draft.update_retrain(retrain.id, request_revision=current)
+
+
+def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
+    """It has the permissions, the deadline and the position among requests of the attempt that it repeats."""
+    partial = draft.state.retrains[command.retrain_id]
+    assert partial.attempt.files is not None
+    new = build_retrain(draft, partial.request, Origin.RETURNED_DATA)
+    draft.advance_revision()
+    retrain = draft.update_retrain(partial.id, attempt=new.attempt, result=new.result, attempt_count=new.attempt_count)
+    apply_listing(draft, retrain, partial.attempt.files)
+
+
+def cancel_retrain(draft: StateDraft, command: CancelRetrain) -> None:
+    if (retrain := draft.state.retrains.get(command.retrain_id)) is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"retrain {command.retrain_id!r} does not exist")
+    if retrain.attempt.state is RetrainState.FAILED:
+        if draft.is_informed(command.revision, max(retrain.request_revision, retrain.cancelled_revision)) or (
+            command.revision is None and not (retrain.is_resubmitted or retrain.cancelled_revision)
+        ):
+            draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
+        return
+    if retrain.is_finished:
+        raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} is already {retrain.attempt.state}")
+    if retrain.is_resubmitted or command.revision is not None:
+        change = f"retrain {retrain.id} has been submitted again"
+        draft.require_revision(command.revision, retrain.request_revision, change)
+    retrain = draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
+    report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.CANCELLED, "cancelled by an operator"))

@@ -1,0 +1,203 @@
+"""The built-in schedule. A due time is recorded with the retrain that it submits, so it fires once."""
+
+import math
+from typing import NamedTuple
+
+from detnewton.api import ErrorCode
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control import admission
+from detnewton.control.commands import EndScheduledRetrains, FireSchedule, Listing, PreloadSnapshot, SetSchedule
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.order import parse_snapshot
+from detnewton.control.outcomes import interrupt_attempt
+from detnewton.control.requests import build_retrain, enqueue_retrain
+from detnewton.control.state import (
+    ClusterState,
+    FileSet,
+    Interruption,
+    LogicalTime,
+    Origin,
+    Retrain,
+    SnapshotId,
+    TrainingRequest,
+)
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.formats.snapshot_pattern import format_snapshot_name, get_time_scale
+
+RECORDED_DUE_TIME_COUNT = 100
+_RECORDED_OVERRIDE_COUNT = 100
+
+
+class Discovery(NamedTuple):
+    """The newest complete snapshot of a schedule whose due times name none."""
+
+    name: str
+    pattern: str
+    found_at: float
+    """The Unix time at which the leader first found it complete."""
+
+
+class DueRetrain(NamedTuple):
+    request: TrainingRequest
+    due_time: float | None
+    """See `FireSchedule`."""
+
+
+def get_priority(model_name: str, publish: bool) -> int:
+    return int(publish and model_name == DEFAULT_MODEL)
+
+
+def get_settings(state: ClusterState, config: DeploymentConfig, model_name: str) -> ScheduleSettings:
+    return state.get_model(model_name).schedule.override or config.get_schedule(model_name)
+
+
+def is_plain_pause(override: ScheduleSettings) -> bool:
+    """Return whether `override` is disabled, and has the `interval_seconds` of a body that omits it."""
+    return not override.enabled and override.interval_seconds == ScheduleSettings().interval_seconds
+
+
+def compute_due_time(settings: ScheduleSettings, now: float, interval_count: int = 0) -> float:
+    """Return the latest due time at or before `now`, moved forward by `interval_count` intervals."""
+    index = math.floor((now - settings.offset_seconds) / settings.interval_seconds) + interval_count
+    return index * settings.interval_seconds + settings.offset_seconds
+
+
+def name_due_snapshot(settings: ScheduleSettings, due_time: float) -> SnapshotId | None:
+    """Return the snapshot of `due_time`, or None if the schedule discovers its snapshots."""
+    unix_time, pattern = math.floor(due_time - settings.snapshot_lag_seconds), settings.snapshot_pattern
+    if pattern is None or (name := format_snapshot_name(pattern, unix_time)) is None:
+        return None
+    return SnapshotId(name, parse_snapshot(pattern, name).time or LogicalTime("", unix_time))
+
+
+def find_unfired_time(state: ClusterState, settings: ScheduleSettings, model_name: str, now: float) -> float | None:
+    """A due time that discovered no snapshot can still fire during the next interval."""
+    fired_times, due_time = state.get_model(model_name).schedule.fired_due_times, compute_due_time(settings, now)
+    if due_time not in fired_times:
+        return due_time
+    previous_time = compute_due_time(settings, now, -1)
+    is_missed = previous_time not in fired_times and previous_time > fired_times[0]
+    return previous_time if is_missed and name_due_snapshot(settings, due_time) is None else None
+
+
+def find_due_retrain(
+    state: ClusterState, config: DeploymentConfig, model_name: str, discovery: Discovery | None, now: float
+) -> DueRetrain | None:
+    settings, due_time = get_settings(state, config, model_name), None
+    if not settings.enabled or (due_time := find_unfired_time(state, settings, model_name, now)) is None:
+        return None
+    snapshot, pattern, is_overdue = name_due_snapshot(settings, due_time), settings.snapshot_pattern or "", False
+    if snapshot is None:
+        if discovery is None or pattern not in ("", discovery.pattern):
+            return None
+        snapshot, pattern = parse_snapshot(discovery.pattern, discovery.name), discovery.pattern
+        if _is_known_snapshot(state, model_name, snapshot):
+            return None
+        # Otherwise, one late snapshot would keep the schedule an interval behind.
+        is_overdue = discovery.found_at <= due_time - settings.interval_seconds / 2
+    request = TrainingRequest(
+        snapshot=snapshot,
+        settings=config.get_training(model_name),
+        model=model_name,
+        pattern=pattern,
+        priority=get_priority(model_name, publish=True),
+        markers=(settings.marker,),
+    )
+    return DueRetrain(request, None if is_overdue else due_time)
+
+
+def _is_known_snapshot(state: ClusterState, model_name: str, snapshot: SnapshotId) -> bool:
+    model = state.get_model(model_name)
+    known = [retrain.request.snapshot for retrain in state.list_publishing(model_name) if retrain.is_runnable]
+    known += [model.publication.snapshot] if model.publication else []
+    if snapshot.name == model.schedule.last_snapshot or any(s == snapshot or s.is_newer_than(snapshot) for s in known):
+        return True
+    return snapshot.name in model.snapshots and admission.describe_rollback(model, snapshot) is not None
+
+
+def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
+    state, request = draft.state, command.request
+    retrain = build_retrain(draft, request, Origin.SCHEDULE)
+    if (previous := state.retrains.get(retrain.id)) is None or _needs_attempt(previous, command.listing):
+        _check_label(draft, request.model)
+        admission.check_admission(state, retrain)
+        enqueue_retrain(draft, retrain, command.listing)
+    fired_times = state.get_model(request.model).schedule.fired_due_times
+    if command.due_time is not None:
+        fired_times = (*fired_times, command.due_time)[-RECORDED_DUE_TIME_COUNT:]
+    draft.update_schedule(
+        request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
+    )
+
+
+def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
+    """A schedule repeats a retrain only after its own pause or for other files, and never a cancelled one."""
+    if not previous.is_finished or previous.cancelled_revision > previous.request_revision:
+        return False
+    files = previous.attempt.files
+    has_other_files = isinstance(listing, FileSet) and (files is None or files.snapshot_key != listing.snapshot_key)
+    return has_other_files or previous.attempt.interruption is Interruption.PAUSED
+
+
+def describe_label_mismatch(model_name: str, label: str | None, configured_label: str) -> tuple[str, str]:
+    """Return why the schedule of `model_name` cannot publish, and the remedy."""
+    table = "training" if model_name == DEFAULT_MODEL else f"models.{model_name}.training"
+    return (
+        f"model {model_name!r} predicts the label {label!r}, but its schedule would train on {configured_label!r}",
+        f"configure the model's label and other settings in [{table}], or retrain it once with --allow-label-change",
+    )
+
+
+def _check_label(draft: StateDraft, model_name: str) -> None:
+    pending_labels = [retrain.request.settings.label for retrain in draft.state.list_publishing(model_name)]
+    label = admission.get_served_label(draft.state.get_model(model_name)) or next(reversed(pending_labels), None)
+    if label not in (None, configured_label := draft.config.get_training(model_name).label):
+        raise ApiError(ErrorCode.CONFLICT, "; ".join(describe_label_mismatch(model_name, label, configured_label)))
+
+
+def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> None:
+    publication = draft.state.get_model(model_name).publication
+    if pattern and publication and (time := publication.snapshot.time) and time.scale != get_time_scale(pattern):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"nothing orders the snapshots of snapshot_pattern {pattern!r} against {publication.snapshot.name!r}, "
+            "which is in service; first retrain one of them with --snapshot-pattern and --allow-older, "
+            "and with --logical-time if their names recur",
+        )
+
+
+def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
+    name, settings, revision = command.model, command.settings, command.revision
+    schedule, digest = draft.state.get_model(name).schedule, compute_digest(encode_value(settings))[:16]
+    effective = settings or draft.config.get_schedule(name)
+    ends_pause = effective.enabled and schedule.override is not None and not schedule.override.enabled
+    if settings != schedule.override and (revision is not None or ends_pause or digest in schedule.override_digests):
+        draft.require_revision(revision, schedule.override_revision, "the schedule has been changed")
+    if effective.enabled:
+        _check_label(draft, name)
+        _check_pattern(draft, name, effective.snapshot_pattern)
+    digests = (*(other for other in schedule.override_digests if other != digest), digest)[-_RECORDED_OVERRIDE_COUNT:]
+    draft.update_schedule(name, override=settings, override_revision=draft.advance_revision(), override_digests=digests)
+    if settings is None or not is_plain_pause(settings):
+        draft.update_schedule(name, stated_interval_seconds=settings.interval_seconds if settings else None)
+
+
+def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> None:
+    """If the schedule resumes within their interval, it submits them again."""
+    for retrain in draft.state.list_publishing(command.model):
+        if retrain.attempt.origin is Origin.SCHEDULE:
+            interrupt_attempt(draft, retrain, Interruption.PAUSED, "cancelled, because its schedule was paused")
+            schedule = draft.state.get_model(command.model).schedule
+            if retrain.id == schedule.last_retrain_id:
+                draft.update_schedule(command.model, fired_due_times=schedule.fired_due_times[:-1], last_snapshot=None)
+
+
+def preload_snapshot(draft: StateDraft, command: PreloadSnapshot) -> None:
+    state = draft.state
+    if command.snapshot != state.preloaded_snapshot and command.revision is not None:
+        draft.require_revision(command.revision, state.preload_revision, "a snapshot has been preloaded")
+    if command.snapshot != state.preloaded_snapshot or draft.is_informed(command.revision, state.preload_revision):
+        draft.update_cluster(preloaded_snapshot=command.snapshot, preload_revision=draft.advance_revision())

@@ -1,0 +1,71 @@
+"""What the recorded verdicts and sampling rates say about the older snapshots of a window."""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Mapping
+
+from detnewton.control.state import ClusterState, ModelRecord, Sampling, TrainingRequest
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.formats.snapshot_pattern import parse_logical_time
+from detnewton.verdicts.ledger import Verdict, has_content_key
+
+
+def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> Verdict | None:
+    verdict = record.verdict if (record := model.snapshots.get(catalog.snapshot)) else None
+    return verdict if verdict and verdict.applies_to(catalog, settings) else None
+
+
+def find_verdict(
+    model: ModelRecord, attempt_verdicts: Mapping[str, Verdict], settings: TrainingSettings, catalog: Catalog
+) -> Verdict | None:
+    """Return why a window skips `catalog` in advance. A recorded verdict counts only if its key covers the rows."""
+    if (verdict := _get_verdict(model, catalog, settings)) and not verdict.is_failure and has_content_key(catalog):
+        return verdict
+    verdict = attempt_verdicts.get(catalog.snapshot)
+    return verdict if verdict and verdict.applies_to(catalog, settings) else None
+
+
+def find_failures(model: ModelRecord, settings: TrainingSettings, catalogs: Iterable[Catalog]) -> dict[str, Verdict]:
+    """Return the verdicts of the snapshots whose own retrains failed on the same files and settings."""
+    verdicts = {catalog.snapshot: _get_verdict(model, catalog, settings) for catalog in catalogs}
+    return {name: verdict for name, verdict in verdicts.items() if verdict and verdict.is_failure}
+
+
+def find_rate_conflicts(state: ClusterState, request: TrainingRequest, names: Iterable[str]) -> dict[str, str]:
+    """Return the cause for each of the older snapshots `names` that may have another `negative_sampling_rate`.
+
+    The files do not reveal their rate. One for which none was stated may have that of either neighbour.
+    """
+    rate, rates, causes = request.settings.negative_sampling_rate, _collect_rates(state, request), {}
+    if set(rates.values()) == {rate}:
+        return {}
+    times = ((parse_logical_time(request.pattern, name), name) for name in rates if request.pattern)
+    stated = sorted((time, name) for time, name in times if time is not None)
+    for name in names:
+        neighbors = [name]
+        if name not in rates:
+            index = bisect_left(stated, (parse_logical_time(request.pattern, name) or 0, name))
+            neighbors = [other for _, other in stated[max(0, index - 1) : index + 1]]
+        if other := next((other for other in neighbors if rates[other] != rate), None):
+            subject = "it has" if other == name else f"its rate is unknown, and {other!r} has"
+            causes[name] = f"{subject} negative_sampling_rate = {rates[other]}, whereas this retrain has {rate}"
+    return causes
+
+
+def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
+    """Return the model's own statements, and those of each model of the same label that does not contradict them."""
+    own = Sampling.from_settings(request.settings)
+    records = state.get_model(request.model).snapshots
+    rates = {name: record.sampling.rate for name, record in records.items() if record.sampling}
+    rates[request.snapshot.name] = own.rate
+    for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
+        samplings = ((name, record.sampling) for name, record in state.models[model_name].snapshots.items())
+        stated = {name: item for name, item in samplings if item and item.columns[0] == own.columns[0]}
+        # A named model does not inherit the deployment's rate, so a constant 1 may only mean that it was never set.
+        # With other columns, it may mean that a weight or an offset corrects for the sampling.
+        is_set = any(item.rate != 1 for item in stated.values())
+        has_same_columns = all(item.columns == own.columns for item in stated.values())
+        is_comparable = (is_set or model_name == DEFAULT_MODEL) if has_same_columns else (is_set and own.rate != 1)
+        if is_comparable and all(rates.get(name, item.rate) == item.rate for name, item in stated.items()):
+            rates |= {name: item.rate for name, item in stated.items()}
+    return rates

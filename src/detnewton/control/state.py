@@ -1,0 +1,271 @@
+"""The control state. Every value is immutable, so an unchanged one keeps its identity and is not stored again.
+
+A *revision* is a value of `ClusterState.revision`. Clients send one to show which changes they knew of.
+"""
+
+import enum
+
+import msgspec
+
+from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
+from detnewton.model import Model
+from detnewton.verdicts.ledger import Verdict
+
+_DEFAULT_SETTINGS = msgspec.structs.asdict(TrainingSettings())
+
+
+class LogicalTime(msgspec.Struct, frozen=True, array_like=True):
+    scale: str
+    """Empty for Unix seconds, otherwise the pattern of a counter. Only times of one scale are comparable."""
+    value: int
+
+
+class SnapshotId(msgspec.Struct, frozen=True, array_like=True):
+    """A name that recurs, such as `hour-05`, identifies a snapshot only together with its time."""
+
+    name: str
+    time: LogicalTime | None = None
+    """None if nothing orders it."""
+
+    def is_newer_than(self, other: "SnapshotId") -> bool:
+        if self.time is None or other.time is None:
+            return False
+        return self.time.scale == other.time.scale and self.time.value > other.time.value
+
+
+class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a client or a schedule has asked for."""
+
+    snapshot: SnapshotId
+    settings: TrainingSettings
+    """Without the columns that other models reserve."""
+    model: str = DEFAULT_MODEL
+    publish: bool = True
+    """False trains a candidate."""
+    pattern: str = ""
+    """Of the names in the snapshot's series."""
+    priority: int = 0
+    manifest: list[ManifestEntry] = []
+    initial_model: Model | None = None
+    markers: tuple[str, ...] = ("",)
+    """Any one of these files completes the snapshot. The empty name stands for the rules of `[snapshots]`."""
+    option_names: tuple[str, ...] = ()
+    """The settings that the client gave."""
+
+    def compute_id(self) -> str:
+        """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
+        settings = msgspec.structs.asdict(self.settings)
+        changed = sorted((name, value) for name, value in settings.items() if value != _DEFAULT_SETTINGS[name])
+        return compute_digest(encode_value((self.model, self.snapshot, self.publish, changed)))[:24]
+
+
+class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Identifies the files of a window, as one listing found them."""
+
+    snapshot_key: str
+    """`compute_snapshot_key` of the newest snapshot."""
+    digest: str
+    """Of the files, change times, manifests and ages of every snapshot that is trained on."""
+    file_count: int = 0
+    """Of the newest snapshot."""
+    window_keys: dict[str, str] = {}
+    """The key of each complete older snapshot, including those that a verdict skips."""
+    skipped_snapshots: dict[str, str] = {}
+
+
+class Origin(enum.StrEnum):
+    REQUEST = "request"
+    SCHEDULE = "schedule"
+    RETURNED_DATA = "returned_data"
+
+
+class Interruption(enum.StrEnum):
+    CANCELLED = "cancelled"
+    SUPERSEDED = "superseded"
+    PAUSED = "paused"
+    LOWER_COVERAGE = "lower_coverage"
+
+
+class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One run of a retrain, on fixed files and against one model in service."""
+
+    number: int
+    origin: Origin
+    submitted_at: float
+    """Unix time. An attempt that replaces an unfinished one keeps it, and `queue_position` too."""
+    queue_position: int = 0
+    state: RetrainState = RetrainState.PENDING
+    """DELAYED is never stored."""
+    reason: str = "queued"
+    files: FileSet | None = None
+    """None until the snapshot is complete."""
+    reserved_columns: tuple[str, ...] = ()
+    """Those that other models implied when the files were fixed."""
+    verdicts: dict[str, Verdict] = {}
+    failed_check: FailedCheck | None = None
+    """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
+    is_follow_up: bool = False
+    """It repeats an attempt that left data out."""
+    error_count: int = 0
+    """The unexpected exceptions of the attempts that it continues."""
+    yielded_at: float | None = None
+    """The Unix time at which it last yielded because of a delay, unless it has saved a round since."""
+    rounds: list[RoundOverview] = []
+    version: int | None = None
+    """Of its last round, or of the override or promotion that published it."""
+    finished_at: float | None = None
+    interruption: Interruption | None = None
+    is_input_error: bool = False
+    gate: GateReport | None = None
+    shard_errors: dict[str, str] = {}
+
+
+class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    id: str
+    request: TrainingRequest
+    attempt: Attempt
+    """The one that the API reports."""
+    result: Attempt | None = None
+    """The last attempt before `attempt` that ended with a converged model."""
+    attempt_count: int = 1
+    requested_at: float
+    request_revision: int
+    """`requested_at` and `request_revision` are those of the last request for it."""
+    is_resubmitted: bool = False
+    replaced_manifests: tuple[str, ...] = ()
+    """The digests of the last manifests that a later request has replaced."""
+    cancelled_revision: int = 0
+    allows_older: bool = False
+    allows_label_change: bool = False
+    """Both permissions end with the model's next decision."""
+
+    @property
+    def is_finished(self) -> bool:
+        return self.attempt.state in FINISHED_STATES
+
+    @property
+    def is_runnable(self) -> bool:
+        return not self.is_finished and self.attempt.files is not None
+
+    @property
+    def target(self) -> tuple[str, bool]:
+        """A model's publishing retrains are one target, and its candidates are another."""
+        return self.request.model, self.request.publish
+
+
+class Sampling(msgspec.Struct, frozen=True, array_like=True):
+    rate: float
+    columns: tuple[str | None, ...]
+    """The label, weight and offset. A rate refers to one label, and the other two may already correct for it."""
+
+    @classmethod
+    def from_settings(cls, settings: TrainingSettings) -> "Sampling":
+        return cls(settings.negative_sampling_rate, (settings.label, settings.weight, settings.offset))
+
+
+class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a model has recorded under one snapshot name."""
+
+    time: LogicalTime | None = None
+    key: str = ""
+    """The `FileSet.snapshot_key` that was last listed."""
+    previous_key: str = ""
+    """If the name has recurred: the `key` of its previous time."""
+    sampling: Sampling | None = None
+    verdict: Verdict | None = None
+
+
+class Publication(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The model in service."""
+
+    version: int
+    retrain_id: str
+    snapshot: SnapshotId
+    coverage: float = 1.0
+    snapshot_key: str = ""
+    request_revision: int = 0
+    """Of the request or the decision that put it in service."""
+    chosen_version: int | None = None
+    """After a revert, an override or a promotion: the round that computed it."""
+
+
+class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    override: ScheduleSettings | None = None
+    """Replaces the configured settings."""
+    override_revision: int = 0
+    override_digests: tuple[str, ...] = ()
+    """Of the most recent distinct values of `override`."""
+    stated_interval_seconds: float | None = None
+    """Of the last `override` that was not a plain pause, unless the configured settings have applied since."""
+    fired_due_times: tuple[float, ...] = ()
+    """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
+    last_snapshot: str | None = None
+    last_retrain_id: str | None = None
+
+
+class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    label: str | None = None
+    """Of the model in service, or else of the last converged retrain."""
+    pattern: str = ""
+    """Of the series that was published last."""
+    publication: Publication | None = None
+    newest_times: dict[str, int] = {}
+    """By scale: the highest logical time that has been in service."""
+    watermarks: dict[str, int] = {}
+    """`newest_times` at the last decision. Only a snapshot above it publishes without `allows_older`."""
+    service_revision: int = 0
+    """At which the model in service was last replaced or confirmed."""
+    decision_revision: int = 0
+    """Of the last *decision*: a revert, an override, a promotion, or a publication that needed a permission."""
+    expired_cancellation_revision: int = 0
+    """The highest `cancelled_revision` among its retrains that have expired."""
+    last_retrain_id: str = ""
+    last_outcome: RetrainState | None = None
+    """`last_retrain_id` and `last_outcome` are of the publishing retrain that finished last."""
+    snapshots: dict[str, SnapshotRecord] = {}
+    """By name, least recently changed first."""
+    schedule: ScheduleState = ScheduleState()
+
+
+class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
+    status: WorkerStatus
+    disconnect_revision: int = 0
+
+
+class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    cluster_id: str = ""
+    revision: int = 0
+    """Increases with each change that a delayed write could undo."""
+    minimum_revision: int = 0
+    """That of the last restore or deletion of a model, which have discarded the evidence against older writes."""
+    preloaded_snapshot: str | None = None
+    preload_revision: int = 0
+    models: dict[str, ModelRecord] = {}
+    retrains: dict[str, Retrain] = {}
+    workers: dict[str, ExpectedWorker] = {}
+    aliases: dict[str, str] = {}
+    """From each imported retrain id to the id that stands for it. No command changes them."""
+
+    def get_model(self, name: str) -> ModelRecord:
+        return self.models.get(name) or ModelRecord()
+
+    def list_unfinished(self) -> list[Retrain]:
+        """Return them in the order of their submission."""
+        unfinished = (retrain for retrain in self.retrains.values() if not retrain.is_finished)
+        return sorted(unfinished, key=lambda retrain: (retrain.attempt.queue_position, retrain.id))
+
+    def list_publishing(self, model_name: str) -> list[Retrain]:
+        """Return the model's unfinished retrains, except its candidates."""
+        return [retrain for retrain in self.list_unfinished() if retrain.target == (model_name, True)]
+
+    def list_running(self) -> list[Retrain]:
+        return [retrain for retrain in self.list_unfinished() if retrain.attempt.state is RetrainState.RUNNING]
+
+    def find_attempt(self, retrain_id: str, attempt_number: int) -> Retrain | None:
+        """Return the retrain if that attempt is its current one, and unfinished."""
+        retrain = self.retrains.get(retrain_id)
+        return retrain if retrain and not retrain.is_finished and retrain.attempt.number == attempt_number else None

@@ -1,0 +1,48 @@
+"""The only writer of the control state."""
+
+from collections.abc import Callable
+from typing import Any
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control import attempts, commands, lifecycle, publication, requests, schedule, workers
+from detnewton.control.draft import StateDraft
+from detnewton.control.outcomes import expire_retrains
+from detnewton.control.state import ClusterState
+
+_TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
+    commands.SubmitRetrain: requests.submit_retrain,
+    commands.StartFollowUp: requests.start_follow_up,
+    commands.CancelRetrain: requests.cancel_retrain,
+    commands.RecordListing: attempts.record_listing,
+    commands.StartAttempt: attempts.start_attempt,
+    commands.SuspendAttempt: attempts.suspend_attempt,
+    commands.SkipSnapshots: attempts.skip_snapshots,
+    commands.RetryAttempt: attempts.retry_attempt,
+    commands.AbandonAttempt: attempts.abandon_attempt,
+    commands.CommitRound: attempts.commit_round,
+    commands.FailAttempt: attempts.fail_attempt,
+    commands.PublishVersion: publication.publish_version,
+    commands.ConfirmVersion: publication.confirm_version,
+    commands.ResetWatermark: publication.reset_watermark,
+    commands.FireSchedule: schedule.fire_schedule,
+    commands.SetSchedule: schedule.set_schedule,
+    commands.EndScheduledRetrains: schedule.end_scheduled_retrains,
+    commands.PreloadSnapshot: schedule.preload_snapshot,
+    commands.UpdateWorkers: workers.update_workers,
+    commands.ForgetWorkers: workers.forget_workers,
+    commands.DeleteModel: lifecycle.delete_model,
+    commands.RestoreCluster: lifecycle.restore_cluster,
+}
+
+
+def apply_command(state: ClusterState, command: commands.Command, config: DeploymentConfig, now: float) -> ClusterState:
+    """Return the state after `command` at the Unix time `now`, or raise `ApiError`. `state` itself never changes."""
+    if isinstance(command, commands.AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
+        return state
+    draft = StateDraft(state, config, now)
+    revision = command.revision if isinstance(command, commands.ClientCommand) else None
+    if revision is not None and revision < state.minimum_revision:
+        draft.require_revision(revision, state.minimum_revision, "the cluster has been restored, or a model deleted")
+    _TRANSITIONS[type(command)](draft, command)
+    expire_retrains(draft)
+    return draft.state
