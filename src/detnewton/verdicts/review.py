@@ -40,8 +40,6 @@ class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     first_version: int = 0
     """See `Review`."""
     served_row_count: int | None = None
-    sampling_rates: dict[str, float] = {}
-    """The next `Baseline.sampling_rates`."""
 
 
 class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -175,7 +173,6 @@ def start_review(
             widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
             served=replace(baseline.served, omission=omission, row_count=context.served_row_count),
-            sampling_rates=context.sampling_rates,
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=[catalog.snapshot for catalog in catalogs],

@@ -25,13 +25,13 @@ from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE
+from detnewton.nodes.coordinator.gate_inputs import read_review_context
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_failed_snapshots
 from detnewton.nodes.coordinator.window import WindowListing
-from detnewton.nodes.coordinator.withdrawn_snapshots import list_withdrawn_snapshots
 from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.retrain.commit import CommitDraft
 from detnewton.retrain.instructions import CloseRound, Commit, Finish
@@ -41,7 +41,6 @@ from detnewton.retrain.silence import SilenceHistory
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.store import LocalReader
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict
-from detnewton.verdicts.review import ReviewContext
 
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
@@ -150,18 +149,18 @@ class RetrainRunner:
         """It writes nothing, so it may be cancelled."""
         term, record = self._term, self.record
         try:
-            head_version = await term.read_head_version()
+            await term.read_head_version()
             arguments = record.id, record.after_version, record.model, not record.publish
             resume, window = await asyncio.gather(
                 term.log.load_resume_state(*arguments, is_head_current=True), files.wait_for_window()
             )
             if window is None or files.listing is None:
                 return
-            is_independent = self._config.snapshots.independent_windows
+            if not self._config.snapshots.independent_windows:
+                await check_sampling_rates(term, files.listing, resume)
             table_digests = []
             with suppress(DetnewtonError, msgspec.DecodeError):
                 table_digests = decode_stored(resume.checkpoint or b"", Checkpoint).table_digests
-            sites = sorted({*self._config.snapshots.site_roots, *(relay.site for relay in self._config.relays)})
             start = RetrainStart(
                 retrain_id=record.id,
                 spec=retrain.spec,
@@ -169,14 +168,8 @@ class RetrainRunner:
                 epoch=term.epoch,
                 age_seconds=max(0.0, time.time() - record.submitted_at),
                 attempt=record.attempt,
-                review_context=ReviewContext(
-                    configured_sites=sites,
-                    withdrawn_snapshots=await list_withdrawn_snapshots(term.log, record.model, resume),
-                    first_version=head_version + 1,
-                    served_row_count=resume.published_model.row_count if resume.published_model else None,
-                    failed_check=retrain.failed_check,
-                    is_independent=is_independent,
-                    sampling_rates={} if is_independent else await check_sampling_rates(term, files.listing, resume),
+                review_context=await read_review_context(
+                    term.log, self._config, record.model, resume, retrain.failed_check
                 ),
                 initial_model=retrain.initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
