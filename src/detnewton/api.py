@@ -147,8 +147,10 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     replaced_by: int | None = None
     """Set if `state` is `published` but the model is no longer in service: the version that is."""
     follow_up_id: str | None = None
-    """If this retrain left data out: the retrain that has repeated it."""
+    """Equal to `id` if this attempt repeats one that left data out."""
     slowest_worker: SlowestWorker | None = None
+    logical_time: int | None = None
+    """Of the snapshot: Unix seconds or a counter. None if nothing orders it, or once the record has expired."""
 
 
 class RetrainList(msgspec.Struct, frozen=True):

@@ -53,7 +53,7 @@ class ScheduleQuery(msgspec.Struct, frozen=True):
     model: ModelName = DEFAULT_MODEL
 
 
-class ScheduleWriteQuery(WriteQuery, frozen=True, forbid_unknown_fields=True):
+class ModelWriteQuery(WriteQuery, frozen=True, forbid_unknown_fields=True):
     model: ModelName = DEFAULT_MODEL
 
 
@@ -105,7 +105,8 @@ class Route(msgspec.Struct, frozen=True):
 
 ROUTES = (
     Route("create_retrain", "POST", "/v1/retrains", Access.OPERATOR,
-          "Submit a retrain; the same data and settings name the same one", RetrainCreated, RetrainRequest, WriteQuery),
+          "Submit a retrain; the same snapshot and settings name the same one",
+          RetrainCreated, RetrainRequest, WriteQuery),
     Route("list_retrains", "GET", "/v1/retrains", Access.READER,
           "List recent retrains", RetrainList, query_type=RetrainListQuery),
     Route("get_retrain", "GET", "/v1/retrains/{id}", Access.READER,
@@ -124,6 +125,8 @@ ROUTES = (
           "Republish a version's coefficients as a higher version", Model, VersionRequest, WriteQuery),
     Route("promote_candidate", "POST", "/v1/models/promote", Access.OPERATOR,
           "Publish a candidate's coefficients as a higher version", Model, VersionRequest, WriteQuery),
+    Route("reset_watermark", "POST", "/v1/models/reset-watermark", Access.OPERATOR,
+          "Let every snapshot that is newer than the published one publish", Model, query_type=ModelWriteQuery),
     Route("get_model", "GET", "/v1/models/{version}", Access.READER,
           "Get one version's model", Model, query_type=NumberedModelQuery),
     Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
@@ -131,9 +134,9 @@ ROUTES = (
     Route("get_schedule", "GET", "/v1/schedule", Access.READER,
           "Get the schedule", ScheduleStatus, query_type=ScheduleQuery),
     Route("set_schedule", "PUT", "/v1/schedule", Access.OPERATOR,
-          "Replace the configured schedule", ScheduleStatus, ScheduleSettings, ScheduleWriteQuery),
+          "Replace the configured schedule", ScheduleStatus, ScheduleSettings, ModelWriteQuery),
     Route("reset_schedule", "DELETE", "/v1/schedule", Access.OPERATOR,
-          "Return to the configured schedule", ScheduleStatus, query_type=ScheduleWriteQuery),
+          "Return to the configured schedule", ScheduleStatus, query_type=ModelWriteQuery),
     Route("preload_snapshot", "POST", "/v1/preload", Access.OPERATOR,
           "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest, WriteQuery),
     Route("get_status", "GET", "/v1/status", Access.READER,

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator import queue as limits
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.follow_up import submit_follow_up
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _find_request_time, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState

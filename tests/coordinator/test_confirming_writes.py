@@ -6,7 +6,7 @@ import pytest
 
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.support.waiting import wait_until_async
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.records import RetrainInput
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_added_manifests import write_manifest

@@ -12,7 +12,7 @@ from detnewton.errors import InputError
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator import follow_up, leader, operations
 from detnewton.nodes.coordinator import queue as limits
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.storage.consensus import store
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot

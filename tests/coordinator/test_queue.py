@@ -12,7 +12,7 @@ from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.formats.settings import ManifestEntry, RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import (
     CONTROL_KEY,

@@ -12,7 +12,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator import operations, status, stored_state
 from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_record

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_authority import write_file, write_snapshot

@@ -11,7 +11,7 @@ from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator import operations, problems
 from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot

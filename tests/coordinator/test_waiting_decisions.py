@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.admission import PublishedModel
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import PublishedModel, check_publication
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState, decode_stored, encode_stored

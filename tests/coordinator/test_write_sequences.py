@@ -15,7 +15,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import leader, operations
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.schedule import ScheduleRunner

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from detnewton.api import ConnectionState, ForgetRequest
 from detnewton.nodes.coordinator import operations, queue
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.retrain.messages import WorkerIdentity
 from tests.coordinator.test_write_sequences import Reference, Simulation, run_simulation
 from tests.support.waiting import wait_until_async

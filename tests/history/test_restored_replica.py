@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from detnewton.concurrency.tasks import run_in_background
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.replica import Replica
 from tests.support.waiting import wait_until_async
 

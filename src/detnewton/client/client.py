@@ -112,6 +112,10 @@ class Client:
         """Publish the candidate `version` as a higher version. Repeating the call returns that same version."""
         return self._pool.write("POST", "/v1/models/promote", api.VersionRequest(version)).decode(Model)
 
+    def reset_watermark(self) -> Model:
+        """Let every snapshot that is newer than the one in service publish again, and return the model in service."""
+        return self._pool.write("POST", "/v1/models/reset-watermark", query=self._model_field).decode(Model)
+
     def submit_retrain(self, snapshot: str, **settings: object) -> str:
         """Submit a retrain and return its id. `settings` are fields of `detnewton.api.RetrainRequest`.
 

@@ -71,10 +71,10 @@ def train_candidates(
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")
             initial_model = result.model
-            first_candidate = first_candidate or (fields, result.model.retrain_id)
+            first_candidate = first_candidate or (fields, result.model.version)
         yield result
-    # A retrain's id is a hash of its request and its data. With unchanged data, the repetition trains nothing.
-    if first_candidate and run_retrain(**first_candidate[0]).model.retrain_id != first_candidate[1]:
+    # With unchanged data, the repetition trains nothing.
+    if first_candidate and run_retrain(**first_candidate[0]).model.version != first_candidate[1]:
         raise DetnewtonError("the snapshot's data has changed since the first candidate: repeat the sweep")
 
 

@@ -24,15 +24,19 @@ MAX_RECORDED_ROUND_COUNT = 100
 MAX_ERROR_COUNT = 2
 
 
+def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bool:
+    publication = state.get_model(retrain.request.model).publication
+    if publication is None or publication.retrain_id != state.aliases.get(retrain.id, retrain.id):
+        return False
+    return publication.chosen_version in (None, attempt.rounds[-1].version if attempt.rounds else attempt.version)
+
+
 def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
     """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
     if attempt.files is None or attempt.files.digest != files.digest or attempt.shard_errors:
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
-        publication = state.get_model(retrain.request.model).publication
-        if publication is None or publication.coverage < 1:
-            return False
-        return (publication.retrain_id, publication.snapshot_key) == (retrain.id, files.snapshot_key)
+        return is_in_service(state, retrain, attempt)
     return attempt.state is not RetrainState.FAILED
 
 
@@ -88,7 +92,11 @@ def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
 
 def _end_preload(draft: StateDraft, retrain: Retrain) -> None:
     request, name = retrain.request, draft.state.preloaded_snapshot
-    if name and request.model == DEFAULT_MODEL and not parse_snapshot(request.pattern, name).is_newer_than(request.snapshot):
+    if (
+        name
+        and request.model == DEFAULT_MODEL
+        and not parse_snapshot(request.pattern, name).is_newer_than(request.snapshot)
+    ):
         draft.update_cluster(preloaded_snapshot=None)
 
 
@@ -143,7 +151,9 @@ def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, cover
         if refusal := describe_refusal(model, retrain):
             raise ApiError(ErrorCode.CONFLICT, refusal)
         served = model.publication
-        is_repetition = served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
+        is_repetition = (
+            served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
+        )
         if served and is_repetition and coverage < served.coverage:
             raise LowerCoverageError(
                 ErrorCode.CONFLICT,
@@ -156,8 +166,9 @@ def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, cover
 def abandon_attempt(draft: StateDraft, command: commands.AbandonAttempt) -> None:
     """A follow-up that nobody requested leaves its retrain as it was, so that another can start."""
     retrain = draft.state.retrains[command.retrain_id]
-    if retrain.attempt.origin is Origin.RETURNED_DATA:
-        restore_result(draft, retrain)
+    if (attempt := retrain.attempt).origin is Origin.RETURNED_DATA:
+        # Only files that change again are a reason for the next follow-up.
+        draft.update_attempt(restore_result(draft, retrain).id, files=attempt.files, verdicts=attempt.verdicts)
     else:
         outcome = Outcome(state=RetrainState.FAILED, reason=command.reason)
         report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.LOWER_COVERAGE))
@@ -170,6 +181,9 @@ def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
     draft.update_attempt(
         retrain.id, rounds=rounds[-MAX_RECORDED_ROUND_COUNT:], version=added.version, reason="queued", yielded_at=None
     )
+    for other in draft.state.list_unfinished():
+        if other.id != retrain.id and other.target == retrain.target and other.attempt.rounds:
+            draft.restart_attempt(other.id)  # The version log holds one checkpoint for each target.
     if command.outcome is not None:
         outcome = decide_outcome(draft.state, retrain.id, command.outcome, command.coverage)
         report_outcome(draft, retrain := finish_attempt(draft, retrain.id, outcome))

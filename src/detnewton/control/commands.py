@@ -6,7 +6,7 @@ import msgspec
 
 from detnewton.api import ForgetRequest, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.control.state import FileSet, Sampling, TrainingRequest
+from detnewton.control.state import FileSet, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
 from detnewton.verdicts.ledger import Verdict
 
@@ -47,7 +47,8 @@ class StartFollowUp(msgspec.Struct, frozen=True):
 
 
 class CancelRetrain(ClientCommand, frozen=True):
-    retrain_id: str
+    retrain: Retrain
+    """Only its id counts, unless it has expired."""
 
 
 class RecordListing(AttemptCommand, frozen=True):
@@ -175,5 +176,11 @@ class RestoreCluster(msgspec.Struct, frozen=True):
 
 
 Command = (
-    ClientCommand | AttemptCommand | FireSchedule | StartFollowUp | EndScheduledRetrains | UpdateWorkers | RestoreCluster
+    ClientCommand
+    | AttemptCommand
+    | FireSchedule
+    | StartFollowUp
+    | EndScheduledRetrains
+    | UpdateWorkers
+    | RestoreCluster
 )

@@ -54,7 +54,9 @@ def report_outcome(draft: StateDraft, retrain: Retrain) -> None:
     A follow-up that nobody requested needs an operator only if it was rejected, and hides no other retrain's failure.
     """
     attempt = retrain.attempt
-    if retrain.request.publish and (attempt.origin is not Origin.RETURNED_DATA or attempt.state is RetrainState.REJECTED):
+    if retrain.request.publish and (
+        attempt.origin is not Origin.RETURNED_DATA or attempt.state is RetrainState.REJECTED
+    ):
         model = draft.state.get_model(retrain.request.model)
         last = draft.state.retrains.get(model.last_retrain_id, retrain)
         needs_operator = model.last_outcome is not RetrainState.PUBLISHED and not last.attempt.interruption

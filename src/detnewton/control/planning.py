@@ -83,7 +83,8 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         for publication in publications
         if publication and publication.coverage < 1 and publication.chosen_version is None
         if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
-        if retrain.attempt.state is RetrainState.PUBLISHED or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
+        if retrain.attempt.state is RetrainState.PUBLISHED
+        or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
         if retrain.attempt.files and retrain.cancelled_revision <= retrain.request_revision
         if now < retrain.requested_at + config.timing.deadline_seconds
     ]

@@ -9,7 +9,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.outcomes import interrupt_attempt
-from detnewton.control.state import ClusterState, Interruption, Origin, Publication, Retrain, SnapshotId
+from detnewton.control.state import Attempt, ClusterState, Interruption, Origin, Publication, Retrain, SnapshotId
 from detnewton.formats.reports import RetrainState
 
 
@@ -49,17 +49,21 @@ def publish_version(draft: StateDraft, command: PublishVersion) -> None:
             f"{source.label!r}; to change the label, retrain with allow_label_change (--allow-label-change)",
         )
     if retrain and retrain.attempt.version == source.version and source.state is not RetrainState.PUBLISHED:
-        action = "published by an operator, although the release gate rejected it"
-        if source.state is RetrainState.CANDIDATE:
-            action = f"promoted by an operator from version {source.version}"
-        reason = f"{action}: {retrain.attempt.reason}"
-        draft.update_attempt(retrain.id, state=RetrainState.PUBLISHED, version=command.version, reason=reason)
+        draft.update_retrain(retrain.id, attempt=mark_published(retrain.attempt, command.version))
     unfinished = draft.state.list_publishing(source.model)
     before = StateDraft(draft.state, draft.config, draft.now)
     choose_version(draft, source, command.version)
     for other in unfinished if command.revision is not None else ():
         if draft.state.retrains[other.id].is_finished and other.attempt.origin is Origin.REQUEST:
             before.require_revision(command.revision, other.request_revision, f"retrain {other.id} has been submitted")
+
+
+def mark_published(attempt: Attempt, version: int) -> Attempt:
+    """Return the rejected or candidate `attempt` as published in `version`."""
+    action = "published by an operator, although the release gate rejected it"
+    if attempt.state is RetrainState.CANDIDATE:
+        action = f"promoted by an operator from version {attempt.version}"
+    return replace(attempt, state=RetrainState.PUBLISHED, version=version, reason=f"{action}: {attempt.reason}")
 
 
 def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> None:

@@ -46,7 +46,9 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
     """Return the retrain of `request` with a new attempt, as it will be stored at the next revision."""
     retrain_id, revision = request.compute_id(), draft.state.revision + 1
     attempt = Attempt(number=1, origin=origin, submitted_at=draft.now, queue_position=revision)
-    retrain = Retrain(id=retrain_id, request=request, attempt=attempt, requested_at=draft.now, request_revision=revision)
+    retrain = Retrain(
+        id=retrain_id, request=request, attempt=attempt, requested_at=draft.now, request_revision=revision
+    )
     if (previous := draft.state.retrains.get(retrain_id)) is None:
         return retrain
     has_converged = previous.is_finished and previous.attempt.state is not RetrainState.FAILED
@@ -178,13 +180,13 @@ def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
 
 
 def cancel_retrain(draft: StateDraft, command: CancelRetrain) -> None:
-    if (retrain := draft.state.retrains.get(command.retrain_id)) is None:
-        raise ApiError(ErrorCode.NOT_FOUND, f"retrain {command.retrain_id!r} does not exist")
+    retrain = draft.state.retrains.get(command.retrain.id, command.retrain)
     if retrain.attempt.state is RetrainState.FAILED:
-        if draft.is_informed(command.revision, max(retrain.request_revision, retrain.cancelled_revision)) or (
-            command.revision is None and not (retrain.is_resubmitted or retrain.cancelled_revision)
-        ):
-            draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
+        if draft.is_informed(command.revision, max(retrain.request_revision, retrain.cancelled_revision)):
+            if retrain.id in draft.state.retrains:
+                draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
+            else:
+                draft.update_model(retrain.request.model, expired_cancellation_revision=draft.advance_revision())
         return
     if retrain.is_finished:
         raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} is already {retrain.attempt.state}")

@@ -237,7 +237,7 @@ class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    cluster_id: str = ""
+    cluster_id: str | None = None
     revision: int = 0
     """Increases with each change that a delayed write could undo."""
     minimum_revision: int = 0

@@ -37,7 +37,9 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
 
 def apply_command(state: ClusterState, command: commands.Command, config: DeploymentConfig, now: float) -> ClusterState:
     """Return the state after `command` at the Unix time `now`, or raise `ApiError`. `state` itself never changes."""
-    if isinstance(command, commands.AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
+    if isinstance(command, commands.AttemptCommand) and not state.find_attempt(
+        command.retrain_id, command.attempt_number
+    ):
         return state
     draft = StateDraft(state, config, now)
     revision = command.revision if isinstance(command, commands.ClientCommand) else None

@@ -160,15 +160,6 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True):
     """The numbers behind `violations`."""
 
 
-class RequestIdentity(msgspec.Struct, frozen=True):
-    """The fields of a retrain's record by which a repetition of its request is recognized."""
-
-    request_id: str
-    content_digest: str
-    window_keys: dict[str, str]
-    change_digest: str = ""
-
-
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     """The end of a retrain: PUBLISHED, CANDIDATE, REJECTED or FAILED."""
 
@@ -180,8 +171,6 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     """The cause for each of the model's `missing_shards`, or each shard that failed the retrain; at most 100."""
     damaged_snapshots: dict[str, str] = {}
     """The cause for each older snapshot without which the retrain could have continued."""
-    request: RequestIdentity | msgspec.UnsetType = msgspec.UNSET
-    """Set only in the version log, since format version 4."""
 
 
 class WorkerState(enum.StrEnum):

@@ -40,11 +40,14 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     promote = add_action(actions, "promote", "Publish a candidate as a higher version", promote_candidate)
     promote.add_argument("version", type=parse_positive_integer, metavar="VERSION")
 
-    for action in (get, listing, export):
+    summary = "Let every snapshot that is newer than the one in service publish again"
+    reset = add_action(actions, "reset-watermark", summary, reset_watermark)
+
+    for action in (get, listing, export, reset):
         add_model_option(action)
-    for action in (get, listing, export, revert, override, promote):
+    for action in (get, listing, export, revert, override, promote, reset):
         add_connection_options(action)
-    for action in (get, listing, revert, override, promote):
+    for action in (get, listing, revert, override, promote, reset):
         add_json_option(action)
 
 
@@ -102,6 +105,11 @@ def write_export(arguments: argparse.Namespace) -> None:
 def revert_model(arguments: argparse.Namespace) -> None:
     model = create_client(arguments).revert_model(arguments.version)
     print_result(model, f"published {describe_model(model)}", as_json=arguments.json)
+
+
+def reset_watermark(arguments: argparse.Namespace) -> None:
+    model = create_client(arguments, arguments.model).reset_watermark()
+    print_result(model, f"any snapshot that is newer than {model.snapshot!r} can publish", as_json=arguments.json)
 
 
 def override_gate(arguments: argparse.Namespace) -> None:

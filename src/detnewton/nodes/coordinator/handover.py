@@ -8,7 +8,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.consensus.election import Election
@@ -51,5 +50,4 @@ def _is_delayed(leader: Leader) -> bool:
 
 def _has_partial_model(term: LeaderTerm) -> bool:
     """The next leader repeats the retrain of such a model, if it reaches the missing rows."""
-    models = (describe_published_model(term.log, name) for name in term.queue.control.models)
-    return any(model is not None and model.is_partial for model in models)
+    return any(model.publication and model.publication.coverage < 1 for model in term.state.models.values())

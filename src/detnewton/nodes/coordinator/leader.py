@@ -4,9 +4,9 @@ import asyncio
 import logging
 import math
 import time
-from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from operator import attrgetter
 
 import msgspec
 
@@ -14,19 +14,20 @@ from detnewton.api import WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
+from detnewton.control.documents import StateDecoder
+from detnewton.control.errors import LowerCoverageError
+from detnewton.control.planning import Observations, list_partial_retrains
+from detnewton.control.state import ClusterState, Retrain
+from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
-from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers, read_expected_workers
-from detnewton.nodes.coordinator.follow_up import list_partial_retrains, submit_follow_up
-from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
-from detnewton.nodes.coordinator.reconciliation import reconcile_queue
-from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.return_watch import wait_for_return
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.coordinator.schedule import run_schedules
-from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.nodes.coordinator.snapshot_watch import watch_snapshots
+from detnewton.nodes.coordinator.startup import load_state
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
@@ -44,14 +45,11 @@ from detnewton.retrain.messages import (
 )
 from detnewton.scheduler.planning import Planner
 from detnewton.security.tokens import TokenVerifier
-from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import CommitDelayedError
-from detnewton.storage.archive.head import read_head
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.election import Leadership
 from detnewton.storage.consensus.service import Consensus
-from detnewton.storage.consensus.store import LocalReader
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +57,6 @@ HEALTH_POLL_SECONDS = 0.2
 CAMPAIGN_BACKOFF_SECONDS = 0.5
 RETURN_WATCH_SECONDS = 30.0
 COMMIT_PROBLEM_SECONDS = 30.0
-MAX_ERROR_RESTART_COUNT = 2
 ERROR_BACKOFF_SECONDS = 1.0
 FULL_DISK_BACKOFF_SECONDS = 3.0
 
@@ -95,6 +92,7 @@ class Leader:
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
         self.term_starts = ChangeNotifier()
+        self.decoder = StateDecoder()
         self._commit_problem = ""
         self._commit_problem_time = 0.0
         self._config = config
@@ -149,10 +147,10 @@ class Leader:
         if self.term is None or self.expected_workers is None:
             return None
         runner = None if self._runner is None or self._runner.is_renewing else self._runner
-        record = runner.record if runner else self.term.queue.get_active()
+        retrain = runner.retrain if runner else next(iter(self.term.state.list_running()), None)
         progress = self._runner.get_progress() if self._runner else None
         return LiveState(
-            retrain_id=record.id if record else None,
+            retrain_id=retrain.id if retrain else None,
             progress=progress if runner else None,
             commit_problem=self.get_commit_problem(),
             workers=self.expected_workers.list_workers(progress) if includes_workers else None,
@@ -178,17 +176,10 @@ class Leader:
             await asyncio.sleep(CAMPAIGN_BACKOFF_SECONDS)
 
     async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
-        store = self._consensus.store
-        reader = LocalReader(store)
-        queue, workers, head = await asyncio.gather(
-            read_queue(reader), read_expected_workers(reader), read_head(reader)
-        )
-        latest = log.get_channel(Channel.HEAD)
-        is_head_current = head.version == (latest.version if latest else 0)
-        self.expected_workers = ExpectedWorkers(self.hub, store, leadership.fence, workers)
-        term = LeaderTerm(leadership, store, log, queue, self._metrics, is_head_current)
-        term.configured_markers = self._config.list_markers()
-        await reconcile_queue(term, self._config)
+        state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
+        term = LeaderTerm(leadership, log, state, self._config, self._metrics)
+        self.expected_workers = ExpectedWorkers(self.hub, term)
+        await term.execute_plan()
         self.term = term
         self.term_starts.notify_waiters()
         try:
@@ -196,12 +187,11 @@ class Leader:
                 leadership.wait_until_lost(),
                 term.raise_when_ended(),
                 self._raise_when_unhealthy(),
-                self._consensus.separate_leaders(term.lock_queue),
+                self._consensus.separate_leaders(term.lock_writes),
                 self._run_queue(term),
-                resolve_waiting_retrains(term, self._config.snapshots),
-                run_schedules(term, self._config, self._schedule_problems),
+                watch_snapshots(term),
+                run_schedules(term, self._schedule_problems),
                 self.expected_workers.run(),
-                self.expected_workers.record_disconnect_revisions(term),
             )
         finally:
             term.end("this replica is no longer the leader")
@@ -215,41 +205,29 @@ class Leader:
         raise TermEndedError(self._history.problem)
 
     async def _run_queue(self, term: LeaderTerm) -> None:
-        """A retrain starts before its submission is saved. Its first commit follows that under the queue's lock."""
-        planner, listed_records = self._planner, deque[RetrainRecord](maxlen=1)
-
-        def start_early(record: RetrainRecord) -> None:
-            listed_records.append(record)
-            term.changes.notify_waiters()
-
-        term.on_listed = start_early
+        planner = self._planner
         while True:
-            if listed_records and term.is_active(listed := listed_records.pop()):
-                await self._run_retrain(term, listed, planner)
-                continue
-            changed = term.changes.get_next_change()
-            async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
-                record, snapshot = queue.get_active(), queue.control.schedule.preloaded_snapshot
-            if record is not None:
-                await self._run_retrain(term, record, planner)
+            snapshot = term.state.preloaded_snapshot
+            if running := term.state.list_running():
+                await self._run_attempt(term, running[0], planner)
                 continue
             self._clear_commit_problem()
             self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
-            if retrain_id := await run_until_first_exit(
-                self._find_returned_data(term, planner), _wait_for_change(changed)
-            ):
-                await submit_follow_up(term, retrain_id)
+            watches = self._find_returned_data(term, planner), _wait_for_change(term, term.state)
+            if retrain_id := await run_until_first_exit(*watches):
+                await term.execute_plan(Observations(returned_ids={retrain_id}))
 
     async def _find_returned_data(self, term: LeaderTerm, planner: Planner) -> str | None:
         """Return the id of a partial retrain whose data has returned. The models take turns."""
-        while partials := await list_partial_retrains(term, self._config.timing.deadline_seconds):
+        while partials := list_partial_retrains(term.state, self._config, time.time()):
             for partial in partials:
-                seconds = min(partial.deadline - time.time(), RETURN_WATCH_SECONDS if partials[1:] else math.inf)
+                remaining_seconds = partial.requested_at + self._config.timing.deadline_seconds - time.time()
+                seconds = min(remaining_seconds, RETURN_WATCH_SECONDS if partials[1:] else math.inf)
                 with suppress(TimeoutError), self._use_driver(planner) as driver:
                     async with asyncio.timeout(seconds):
                         with suppress(DetnewtonError):
-                            if await wait_for_return(term, self._config, driver, partial):
-                                return partial.record.id
+                            if await wait_for_return(term, driver, partial):
+                                return partial.id
                         await asyncio.sleep(RETURN_WATCH_SECONDS)  # The cause of the probe's end may pass.
         return await asyncio.Future[str]()
 
@@ -265,34 +243,31 @@ class Leader:
             self._driver = None
             self.hub.set_assignment(None)
 
-    async def _run_retrain(self, term: LeaderTerm, record: RetrainRecord, planner: Planner) -> None:
-        logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
+    async def _run_attempt(self, term: LeaderTerm, retrain: Retrain, planner: Planner) -> None:
+        fields = {"retrain": retrain.id, "snapshot": retrain.request.snapshot.name, "attempt": retrain.attempt.number}
+        logger.info("retrain started", extra=fields)
         try:
-            await term.read_head_version()
-            if not term.is_active(record):
-                return
-            term.check_publication(record)  # Its last commit checks again. This saves the rounds before that.
             with self._use_driver(planner) as driver:
-                self._runner = RetrainRunner(term, self._config, record, driver, self._handle_commit)
+                self._runner = RetrainRunner(term, retrain, driver, self._handle_commit)
                 await self._runner.run()
         except UNAVAILABLE_ERRORS:
             raise
         except CommitDelayedError as error:
-            await self._delay_retrain(term, record, error)
+            await self._delay_retrain(term, retrain, error)
         except Exception as error:
-            await _fail_retrain(term, record, error)
+            await _end_attempt(term, retrain, error)
         finally:
             if self._runner and self.expected_workers:
                 self.expected_workers.record_retrain_end(self._runner.get_progress())
             self._runner = None
 
-    async def _delay_retrain(self, term: LeaderTerm, record: RetrainRecord, error: CommitDelayedError) -> None:
-        """`record` stays queued, and resumes from its last saved round after the backoff."""
-        logger.warning("round not saved", extra={"retrain": record.id, "reason": str(error)})
+    async def _delay_retrain(self, term: LeaderTerm, retrain: Retrain, error: CommitDelayedError) -> None:
+        """`retrain` stays queued, and resumes from its last saved round after the backoff."""
+        logger.warning("round not saved", extra={"retrain": retrain.id, "reason": str(error)})
         self._commit_problem, self._commit_problem_time = str(error), time.monotonic()
         with suppress(TimeoutError):
             async with asyncio.timeout(FULL_DISK_BACKOFF_SECONDS):
-                while term.is_active(record):
+                while term.is_running(retrain):
                     await term.changes.get_next_change().wait()
                 self._clear_commit_problem()
 
@@ -306,20 +281,21 @@ class Leader:
         self._commit_problem = ""
 
 
-async def _wait_for_change(changed: asyncio.Event) -> None:
-    await changed.wait()
+async def _wait_for_change(term: LeaderTerm, state: ClusterState) -> None:
+    """A change of the expected workers is none, because it must not restart the watch for returning data."""
+    get_watched = attrgetter("retrains", "models", "preloaded_snapshot")
+    while get_watched(term.state) == get_watched(state):
+        await term.changes.get_next_change().wait()
 
 
-async def _fail_retrain(term: LeaderTerm, record: RetrainRecord, error: Exception) -> None:
-    """An unexpected `error`, such as a lack of memory or of threads, may pass, so the retrain is first restarted."""
-    reason = str(error) if isinstance(error, DetnewtonError) else f"internal error: {error!r}"
-    outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
-    if not isinstance(error, InputError | ApiError):
-        logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
-    if not isinstance(error, DetnewtonError) and record.error_count < MAX_ERROR_RESTART_COUNT:
+async def _end_attempt(term: LeaderTerm, retrain: Retrain, error: Exception) -> None:
+    key = retrain.id, retrain.attempt.number
+    if isinstance(error, LowerCoverageError):
+        await term.execute_command(AbandonAttempt(*key, str(error)))
+        return
+    logger.error("retrain raised an exception", extra={"retrain": retrain.id}, exc_info=error)
+    if isinstance(error, DetnewtonError):
+        await term.execute_command(FailAttempt(*key, Outcome(state=RetrainState.FAILED, reason=str(error))))
+    else:
         await asyncio.sleep(ERROR_BACKOFF_SECONDS)
-        async with term.lock_queue() as queue:
-            if term.is_active(record):
-                queue.restart_after_error(record.id, reason, await term.read_head_version())
-                await term.save_changes()
-    await term.finish_retrain(record, outcome)
+        await term.execute_command(RetryAttempt(*key, f"internal error: {error!r}"))

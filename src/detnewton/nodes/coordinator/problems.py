@@ -8,16 +8,18 @@ from msgspec.structs import replace
 
 from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, Problem, RetrainStatus, Severity
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.order import resolve_snapshot
+from detnewton.control.schedule import describe_label_mismatch, is_plain_pause
+from detnewton.control.state import Interruption, ModelRecord, Retrain, TrainingRequest
 from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
-from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, is_plain_pause
 from detnewton.retrain.progress import list_names
 
 
 def list_problems(
     status: ClusterStatus,
     yielded: RetrainStatus | None,
-    unpublished: Mapping[str, tuple[RetrainRecord, Action]],
+    unpublished: Mapping[str, tuple[Retrain, Action]],
     mismatched_labels: Mapping[str, tuple[str, str]] = {},
     schedule_problems: Mapping[str, str] = {},
     late_retrains: Sequence[RetrainStatus] = (),
@@ -89,15 +91,6 @@ def _check_retrain(retrain: RetrainStatus | None) -> Iterator[Problem]:
     )
 
 
-def describe_label_mismatch(model_name: str, label: str | None, configured_label: str) -> tuple[str, str]:
-    """Return why the schedule of `model_name` cannot publish, and the remedy."""
-    table = "training" if model_name == DEFAULT_MODEL else f"models.{model_name}.training"
-    return (
-        f"model {model_name!r} predicts the label {label!r}, but its schedule would train on {configured_label!r}",
-        f"configure the model's label and other settings in [{table}], or retrain it once with --allow-label-change",
-    )
-
-
 def _describe_blocked_schedule(model_name: str, label: str, configured_label: str) -> Problem:
     cause, remedy = describe_label_mismatch(model_name, label, configured_label)
     return Problem(
@@ -119,34 +112,31 @@ def _describe_stalled_schedule(model_name: str, cause: str) -> Problem:
     )
 
 
-def get_inherited_settings(config: DeploymentConfig, retrain: RetrainInput) -> TrainingSettings:
+def _get_inherited_settings(config: DeploymentConfig, request: TrainingRequest) -> TrainingSettings:
     """Return the value of each setting if a command omits its option. Some depend on the label that it gives."""
-    configured, label = config.get_training(retrain.spec.model), retrain.spec.settings.label
-    if retrain.is_scheduled or (retrain.option_names is not None and "label" not in retrain.option_names):
+    configured = config.get_training(request.model)
+    if "label" not in request.option_names:
         return configured
-    return replace(config.get_training(retrain.spec.model, {"label": label}), label=configured.label)
+    return replace(config.get_training(request.model, {"label": request.settings.label}), label=configured.label)
 
 
-def describe_resubmission(retrain: RetrainInput | None, configured: TrainingSettings) -> Action:
-    """Return how to submit `retrain` again. There is no command unless it reproduces every option of the request.
-
-    `configured` is the result of `get_inherited_settings`.
-    """
-    repetition = Action("repeat the original request, with all its options.")
-    if retrain is None or retrain.spec.manifest or retrain.initial_model:
+def describe_resubmission(config: DeploymentConfig, model: ModelRecord, retrain: Retrain) -> Action:
+    """Return how to submit `retrain` again. There is no command unless it reproduces every option of the request."""
+    request, repetition = retrain.request, Action("repeat the original request, with all its options.")
+    if request.manifest or request.initial_model:
         return repetition
-    spec, settings, arguments = retrain.spec, retrain.spec.get_requested_settings(), []
-    if spec.model != DEFAULT_MODEL:
-        arguments += ["--model", spec.model]
-    names = TrainingSettings.__struct_fields__ if retrain.option_names is None else retrain.option_names
-    for name in () if retrain.is_scheduled else names:
-        if (value := getattr(settings, name)) != getattr(configured, name):
-            if (option := _format_option(name, value)) is None or not option.isprintable():
+    configured, name = _get_inherited_settings(config, request), request.snapshot.name
+    arguments = [] if request.model == DEFAULT_MODEL else ["--model", request.model]
+    for key in request.option_names:
+        if (value := getattr(request.settings, key)) != getattr(configured, key):
+            if (option := _format_option(key, value)) is None or not option.isprintable():
                 return repetition
             arguments.append(option)
+    if request.pattern not in ("", resolve_snapshot(model, name)[1]):
+        arguments.append(f"--snapshot-pattern={request.pattern}")
     arguments += ["--allow-older"] * retrain.allows_older + ["--allow-label-change"] * retrain.allows_label_change
-    arguments += ["--"] * spec.snapshot.startswith("-")
-    return Action("submit it again:", _join_command("retrain", *arguments, spec.snapshot))
+    arguments += ["--"] * name.startswith("-")
+    return Action("submit it again:", _join_command("retrain", *arguments, name))
 
 
 def _format_option(name: str, value: object) -> str | None:
@@ -163,31 +153,32 @@ def _format_option(name: str, value: object) -> str | None:
     return None if value is None or value is UNSET else f"--{option}={value}"
 
 
-def _check_last_retrain(model: ModelStatus, record: RetrainRecord, resubmission: Action) -> Iterator[Problem]:
-    if record.superseding_snapshot is not None:
+def _check_last_retrain(model: ModelStatus, retrain: Retrain, resubmission: Action) -> Iterator[Problem]:
+    attempt = retrain.attempt
+    if attempt.interruption is Interruption.SUPERSEDED:
         return
-    event, cause = "failed", record.reason
+    event, cause = "failed", attempt.reason
     actions = [Action(f"Remove the cause, and {resubmission.text}", resubmission.command)]
-    if record.state is RetrainState.REJECTED and record.gate is not None:
-        event, (cause, *others) = "was rejected by the release gate", record.gate.violations
+    if attempt.state is RetrainState.REJECTED and attempt.gate is not None:
+        event, (cause, *others) = "was rejected by the release gate", attempt.gate.violations
         cause += f" ({1 + len(others)} checks failed)" * bool(others)
         actions = [
             Action(f"If the data is wrong, repair it and {resubmission.text}", resubmission.command),
-            Action("If the change is real, publish the model:", _join_command("model", "override", record.id)),
+            Action("If the change is real, publish the model:", _join_command("model", "override", retrain.id)),
         ]
-        if record.shard_errors:
-            cause += f"; it lacked {list_names(list(record.shard_errors))}"
+        if attempt.shard_errors:
+            cause += f"; it lacked {list_names(list(attempt.shard_errors))}"
             actions[0] = Action(f"Once the missing data has returned, {resubmission.text}", resubmission.command)
     effect = "No model is in service."
     if model.published is not None:
         effect = f"Version {model.published.version} of {model.published.snapshot} stays in service."
     yield Problem(
         severity=Severity.CRITICAL,
-        message=f"The retrain of {record.snapshot}{_qualify_model(model.name)} {event}. {effect}",
+        message=f"The retrain of {attempt.snapshot}{_qualify_model(model.name)} {event}. {effect}",
         cause=cause,
         actions=actions,
         model=model.name,
-        retrain_id=record.id,
+        retrain_id=retrain.id,
     )
 
 

@@ -3,26 +3,23 @@
 import asyncio
 import math
 import time
-from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
 
 import aiohttp
 import msgspec
 
-from detnewton.api import ErrorCode, Health, WorkerStatus
-from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.api import ErrorCode, Health
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.expected_workers import read_expected_workers
+from detnewton.control.errors import ApiError
+from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
-from detnewton.nodes.coordinator.records import KEY_PREFIX, WORKERS_KEY
-from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec, is_model_reconciled
-from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.service import Consensus
@@ -48,10 +45,6 @@ class Replica:
     certificate_expiry_time: float = math.inf
     log: VersionLog | None = None
     """None while the replica recovers."""
-    state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
-    """Notified when a stored retrain or the schedule may have changed."""
-    stored_workers: list[WorkerStatus] = field(default_factory=list)
-    """The expected workers as last read, for a status without a leader or a majority."""
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
@@ -60,16 +53,14 @@ class Replica:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
         await self.consensus.wait_until_ready()
         async with (
-            self.history.open_log(self.consensus.store, ControlScheduleCodec()) as log,
+            self.history.open_log(self.consensus.store) as log,
             asyncio.TaskGroup() as tasks,
         ):
-            tasks.create_task(self._watch_state())
-            tasks.create_task(self._watch_workers())
             tasks.create_task(self._campaign(log))
             tasks.create_task(resign_when_isolated(self.leader, self.consensus.election, self._fetch_best_peer))
 
     async def _campaign(self, log: VersionLog) -> None:
-        """After a restore, the first confirmation stores the schedules, and no leader or request may precede it."""
+        """After a restore, the first confirmation stores the head, and no leader or request may precede it."""
         while True:
             try:
                 await log.confirm_head()
@@ -79,19 +70,22 @@ class Replica:
         self.log = log
         await self.leader.run(log)
 
-    async def _watch_state(self) -> None:
-        async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
-            self.state_changes.notify_waiters()
-
-    async def _watch_workers(self) -> None:
-        async for _ in self.consensus.store.watch_prefix(WORKERS_KEY):
-            with suppress(*UNAVAILABLE_ERRORS):
-                self.stored_workers = await read_expected_workers(self.consensus.store, allow_stale=True)
-
     def require_log(self) -> VersionLog:
         if self.log is None:
             raise ApiError(ErrorCode.UNAVAILABLE, f"replica {self.identity.name}: {self.get_health().reason}")
         return self.log
+
+    def get_state(self) -> ClusterState:
+        """Return the control state as of the last confirmed head."""
+        return self.leader.decoder.decode_state(self.log.get_documents() if self.log else {})
+
+    async def read_state(self) -> ClusterState:
+        """Return the current control state. The log's channels are of the same head until the next wait."""
+        log = self.require_log()
+        head, state = await log.confirm_head(), self.get_state()
+        if (head or log.get_documents()) and state.cluster_id != log.cluster_id:
+            raise HistoryUnavailableError("waiting for a leader to take over the restored or upgraded state")
+        return state
 
     def get_health(self) -> Health:
         """Return what the replica knows about itself, without I/O."""
@@ -105,7 +99,7 @@ class Replica:
             is_leader=self.leader.term is not None,
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
-            schedule_revision=self.history.get_statistics().schedule_revision,
+            sequence_number=self.history.get_statistics().sequence_number,
         )
 
     async def confirm_health(self) -> Health:
@@ -114,14 +108,10 @@ class Replica:
         if not health.is_ready:
             return health
         try:
-            head, control = await asyncio.gather(self.require_log().confirm_head(), read_control(self.consensus.store))
+            state, head = await self.read_state(), self.require_log().get_channel(Channel.HEAD)
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
-        published_names = [name for name, state in head.models.items() if state.published_version] if head else []
-        if not all(is_model_reconciled(control, name) for name in published_names):
-            # `reconcile_queue` will advance the revision, so a write with the present one would be refused.
-            return msgspec.structs.replace(health, is_ready=False, reason="waiting for a leader to rebuild the queue")
-        return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=control.revision)
+        return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=state.revision)
 
     async def fetch_peer_health(self, name: str) -> Health | None:
         """Return None if the peer does not answer."""
@@ -147,10 +137,10 @@ class Replica:
 
     async def _infer_live_state(self, now: float) -> LiveState | None:
         try:
-            control = await read_control(self.consensus.store)
+            state = await self.read_state()
         except UNAVAILABLE_ERRORS:
             return None
-        retrain_id = next(iter(control.runnable_ids), None)
+        retrain_id = next((retrain.id for retrain in state.list_running()), None)
         last, answer_time = self._last_answer or (None, -math.inf)
         if last is not None and last.retrain_id == retrain_id and now - answer_time < 2 * UNANSWERED_SECONDS:
             return msgspec.structs.replace(last, workers=None, is_inferred=True)

@@ -1,14 +1,16 @@
-"""Runs one retrain: starts its state machine, saves its rounds and its outcome, and ends it when it is replaced."""
+"""Runs one attempt: starts its state machine, saves its rounds and its outcome, and ends it when it is replaced."""
 
 import asyncio
+import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
-from detnewton.api import ErrorCode
 from detnewton.concurrency.tasks import (
     run_in_background,
     run_in_daemon_thread,
@@ -16,57 +18,50 @@ from detnewton.concurrency.tasks import (
     wait_for_event,
     wait_for_first,
 )
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.commands import FailAttempt, SkipSnapshots
+from detnewton.control.planning import Activity, Observations, plan_commands
+from detnewton.control.snapshots import find_failures, find_rate_conflicts
+from detnewton.control.state import Origin, Retrain
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
-from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
-from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
-from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE
 from detnewton.nodes.coordinator.gate_inputs import read_review_context
-from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
-from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
-from detnewton.nodes.coordinator.stored_state import read_input
+from detnewton.nodes.coordinator.listing import build_attempt_spec, identify_files
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_failed_snapshots
 from detnewton.nodes.coordinator.window import WindowListing
-from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.retrain.commit import CommitDraft
 from detnewton.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.retrain.silence import SilenceHistory
-from detnewton.storage.archive.entry import Channel
-from detnewton.storage.consensus.store import LocalReader
-from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict
+from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest, compute_snapshot_key
 
+logger = logging.getLogger(__name__)
+
+ACTIVITY_INTERVAL_SECONDS = 0.25
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
 
 
 class RetrainRunner:
     def __init__(
-        self,
-        term: LeaderTerm,
-        config: DeploymentConfig,
-        record: RetrainRecord,
-        driver: MachineDriver,
-        on_commit: Callable[[Commit], None],
+        self, term: LeaderTerm, retrain: Retrain, driver: MachineDriver, on_commit: Callable[[Commit], None]
     ) -> None:
-        self.record = record
+        self.retrain = retrain
+        self._key = retrain.id, retrain.attempt.number
         self._term = term
-        self._config = config
         self._driver = driver
         self._on_commit = on_commit
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
         self._error: Exception | None = None
-        self._yield_timer = YieldTimer(record, config.timing, self._find_delay)
+        self._delay_time = self._first_round_time = math.inf
+        self._activity_time = -math.inf
         self._is_confirming = False
-        self._silence = term.silence_histories.pop((record.id, record.attempt), SilenceHistory())
+        self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
     def is_renewing(self) -> bool:
@@ -77,7 +72,7 @@ class RetrainRunner:
         if not reason or not (progress is None or self._is_confirming):
             return progress
         if progress is not None:
-            return msgspec.structs.replace(progress, state=RetrainState.DELAYED, reason=reason)
+            return replace(progress, state=RetrainState.DELAYED, reason=reason)
         return Progress(
             state=RetrainState.DELAYED,
             reason=reason,
@@ -93,85 +88,94 @@ class RetrainRunner:
 
         A write must not be cancelled, so each is made here, and everything that waits can be interrupted.
         """
-        term, record = self._term, self.record
-        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(LocalReader(term.store), record.id)
-        if retrain is None:
-            raise DetnewtonError(f"the store has no input for retrain {record.id}")
-        retrain = discard_outdated_verdicts(term.queue.control, retrain)
-        files = self._files = FileWatcher(term, self._config.snapshots, retrain)
+        term = self._term
+        files = self._files = FileWatcher(term, self.retrain)
         decision: CloseRound | Finish | None = None
-        async with run_in_background(self._run_machine(retrain, files)):
-            while self._is_current():
-                if isinstance(self._error, UnfitSnapshotsError) and files.listing:
-                    await self._skip_snapshots(retrain, files.listing, self._error)
-                    return
-                if self._error is not None:
-                    raise self._error
-                if files.changed_input is not None and not self.is_renewing:
-                    if files.changed_input.spec != retrain.spec:  # Otherwise the leader runs this retrain again.
-                        await operations.replace_retrain(term, record, files.changed_input)
-                    return
-                if await self._yield_timer.yield_if_due(term):
-                    await self._save_silence()
-                if decision is None and await wait_for_event(self._driver.has_decision, TIMER_SECONDS):
-                    decision = self._driver.take_decision()
-                if isinstance(decision, Finish) and self.is_renewing:
-                    return
-                try:
+        async with run_in_background(self._run_machine(files)):
+            try:
+                while self._is_current():
+                    if self._error is not None:
+                        raise self._error
+                    if observations := self._observe_change():
+                        await term.execute_plan(observations)
+                        continue
+                    if decision is None and await wait_for_event(self._driver.has_decision, TIMER_SECONDS):
+                        decision = self._driver.take_decision()
                     if isinstance(decision, Finish):
+                        if self.is_renewing:
+                            return
                         await self._save_outcome(decision.outcome, files)
-                    elif decision is not None and await self._commit_round(decision, files, retrain.keeps_coverage):
+                    elif decision is not None and await self._commit_round(decision, files):
                         decision = None
-                except UnfitSnapshotsError as error:
-                    assert files.listing is not None
-                    await self._skip_snapshots(retrain, files.listing, error)
-                except InputError as error:
-                    await self._driver.refresh_progress()
-                    if isinstance(error, MissingClassError):
-                        await self._save_refusal(error)
-                    raise
+                await self._save_silence()
+            except UnfitSnapshotsError as error:
+                assert files.listing is not None
+                await self._skip_snapshots(files.listing, error)
+            except InputError as error:
+                await self._save_input_error(error)
 
-    async def _save_refusal(self, error: MissingClassError) -> None:
-        """Store a verdict if all rows were read. Unlike other input errors, this one then depends only on them."""
-        record = self.record
+    def _observe_change(self) -> Observations | None:
+        """Return the observations that end this run: other files, or a delay that makes it yield."""
+        if self.is_renewing:
+            return None
+        if self._files and self._files.changed_files:
+            return Observations(listings={self._key: self._files.changed_files})
+        if (now := time.monotonic()) < self._activity_time + ACTIVITY_INTERVAL_SECONDS:
+            return None
+        delay = self._find_delay()
+        self._delay_time = math.inf if delay is None else min(self._delay_time, now)
+        activity = Activity(delay, max(0.0, now - self._delay_time), max(0.0, now - self._first_round_time))
+        observations = Observations(activities={self.retrain.id: activity})
+        if plan_commands(self._term.state, observations, self._term.config, time.time()):
+            return observations
+        self._activity_time = now
+        return None
+
+    async def _save_input_error(self, error: InputError) -> None:
+        """A missing class gets a verdict if all rows were read. Unlike other errors, it then depends only on them."""
 
         def has_all_splits(machine: RetrainMachine) -> bool:
             return (supervisor := machine.members.supervisor) is not None and bool(supervisor.is_included.all())
 
-        if record.publish and record.snapshot_key and await self._driver.call_machine(has_all_splits):
-            async with self._term.lock_queue() as queue:
-                if self._term.is_active(record):
-                    verdict = Verdict(record.snapshot_key, str(error), is_replaced=True)
-                    add_verdicts(queue.control, record.model, {record.snapshot: verdict})
-                    await self._term.save_changes()
+        verdict, files = None, self.retrain.attempt.files
+        if self._driver.machine is not None:
+            await self._driver.refresh_progress()
+            if isinstance(error, MissingClassError) and files and await self._driver.call_machine(has_all_splits):
+                verdict = Verdict(files.snapshot_key, str(error), is_replaced=True)
+        outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
+        await self._term.execute_command(FailAttempt(*self._key, outcome, verdict))
 
-    async def _run_machine(self, retrain: RetrainInput, files: FileWatcher) -> None:
+    async def _run_machine(self, files: FileWatcher) -> None:
         """It writes nothing, so it may be cancelled."""
-        term, record = self._term, self.record
+        term, retrain, request, attempt = self._term, self.retrain, self.retrain.request, self.retrain.attempt
         try:
-            await term.read_head_version()
-            arguments = record.id, record.after_version, record.model, not record.publish
+            next_version = await term.log.get_next_version()
+            arguments = retrain.id, (attempt.version or next_version) - 1, request.model, not request.publish
             resume, window = await asyncio.gather(
                 term.log.load_resume_state(*arguments, is_head_current=True), files.wait_for_window()
             )
             if window is None or files.listing is None:
                 return
-            if not self._config.snapshots.independent_windows:
-                await check_sampling_rates(term, files.listing, resume)
+            if not term.config.snapshots.independent_windows:
+                names = [catalog.snapshot for catalog in window.catalogs[1:]]
+                if causes := find_rate_conflicts(term.state, request, names):
+                    raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
             table_digests = []
             with suppress(DetnewtonError, msgspec.DecodeError):
                 table_digests = decode_stored(resume.checkpoint or b"", Checkpoint).table_digests
+            initial_model = request.initial_model
+            if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
+                initial_model = None if request.settings.warm_start else resume.published_model
+            context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
             start = RetrainStart(
-                retrain_id=record.id,
-                spec=retrain.spec,
+                retrain_id=retrain.id,
+                spec=build_attempt_spec(retrain, files.listing),
                 window=window,
                 epoch=term.epoch,
-                age_seconds=max(0.0, time.time() - record.submitted_at),
-                attempt=record.attempt,
-                review_context=await read_review_context(
-                    term.log, self._config, record.model, resume, retrain.failed_check
-                ),
-                initial_model=retrain.initial_model,
+                age_seconds=max(0.0, time.time() - attempt.submitted_at),
+                attempt=attempt.number,
+                review_context=context,
+                initial_model=initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
                 **msgspec.structs.asdict(resume),
             )
@@ -189,27 +193,23 @@ class RetrainRunner:
                 self._driver.add_event(lambda members, _: self._silence.resume_times(members))
 
     async def _save_silence(self) -> None:
-        if self._driver.machine is not None:
+        term = self._term
+        if self._driver.machine is not None and term.state.find_attempt(*self._key):
             await self._driver.call_machine(lambda machine: self._silence.save_times(machine.members))
-        term, runnable_ids = self._term, self._term.queue.control.runnable_ids
-        term.silence_histories = {key: item for key, item in term.silence_histories.items() if key[0] in runnable_ids}
-        term.silence_histories[self.record.id, self.record.attempt] = self._silence
+        histories = term.silence_histories | {self._key: self._silence}
+        term.silence_histories = {key: item for key, item in histories.items() if term.state.find_attempt(*key)}
 
     def _is_current(self) -> bool:
         if self._publication is None:
-            return self._term.is_active(self.record)
+            return self._term.is_running(self.retrain)
         (version, published_at), machine = self._publication, self._driver.machine
-        published = self._term.log.get_channel(Channel.PUBLISHED, self.record.model)
-        if (machine and machine.is_finished) or (published and published.version > version):
+        published = self._term.state.get_model(self.retrain.request.model).publication
+        if (machine and machine.is_finished) or published is None or published.version > version:
             return False
-        return self._term.queue.get_active() is None or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
+        return not self._term.state.list_running() or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
 
     async def _wait_for_interruption(self) -> None:
-        while self._is_current() and self._error is None:
-            if self._yield_timer.check_due(self._term.queue, time.monotonic()):
-                return
-            if self._files and self._files.changed_input and not self.is_renewing:
-                return
+        while self._is_current() and self._error is None and self._observe_change() is None:
             await asyncio.sleep(TIMER_SECONDS)
 
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
@@ -230,41 +230,36 @@ class RetrainRunner:
         if await self._confirm_files(files, []):
             if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
                 raise UnfitSnapshotsError(verdicts, is_permanent=False)
-            await self._term.finish_retrain(self.record, outcome)
+            await self._term.execute_command(FailAttempt(*self._key, outcome))
 
     def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
         """Return the older snapshots without which the failed retrain may succeed."""
         if outcome.damaged_snapshots:
-            return build_damage_error(listing, outcome.damaged_snapshots).verdicts
+            return _build_verdicts(listing, outcome.damaged_snapshots)
         return self._find_failed_snapshots(listing) if outcome.is_input_error and not outcome.shard_errors else {}
 
     def _find_failed_snapshots(self, listing: WindowListing) -> dict[str, Verdict]:
-        is_independent = self._config.snapshots.independent_windows
-        return {} if is_independent else find_failed_snapshots(self._term.queue.control, listing)
+        if self._term.config.snapshots.independent_windows:
+            return {}
+        request, catalogs = self.retrain.request, (snapshot.catalog for snapshot in listing.snapshots[1:])
+        return find_failures(self._term.state.get_model(request.model), request.settings, catalogs)
 
-    async def _skip_snapshots(self, retrain: RetrainInput, listing: WindowListing, error: UnfitSnapshotsError) -> None:
-        failures = self._find_failed_snapshots(listing)
-        await skip_unfit_snapshots(self._term, self.record, retrain, listing, error, failures)
+    async def _skip_snapshots(self, listing: WindowListing, error: UnfitSnapshotsError) -> None:
+        """Only a snapshot whose own retrain has failed too is replaced by the next older one."""
+        failures, verdicts = self._find_failed_snapshots(listing), {}
+        for name, verdict in error.verdicts.items():
+            verdicts[name] = replace(failures[name], cause=verdict.cause) if name in failures else verdict
+            fields = {"retrain": self.retrain.id, "snapshot": name, "reason": verdict.cause}
+            logger.warning("snapshot skipped", extra=fields)
+        arguments = verdicts, error.is_permanent, error.failed_check, identify_files(listing, verdicts)
+        await self._term.execute_command(SkipSnapshots(*self._key, *arguments))
 
-    def _check_coverage(self, draft: CommitDraft) -> None:
-        """Raise `ApiError` if `draft` would replace the model in service by one of less coverage."""
-        outcome, coverage = draft.record.outcome, draft.record.model.coverage
-        published = self._term.log.get_channel(Channel.PUBLISHED, self.record.model)
-        if not (published and self.record.publish and outcome and outcome.state is RetrainState.PUBLISHED):
-            return
-        if coverage < (published_coverage := published.decode_model().coverage):
-            raise ApiError(
-                ErrorCode.CONFLICT,
-                f"its coverage of {coverage:.4g} is below the {published_coverage:.4g} of version {published.version}, "
-                f"and at most its files' change times are new; {COVERAGE_ADVICE}",
-            )
-
-    async def _commit_round(self, decision: CloseRound, files: FileWatcher, keeps_coverage: bool) -> bool:
+    async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
         is_confirmed, draft, seconds = self.is_renewing, None, 0.0
         needs_check = decision.has_new_rows
         while True:
-            async with self._term.lock_queue():
+            async with self._term.lock_writes():
                 version = await self._term.log.get_next_version()
                 if not self._is_current():
                     return False
@@ -273,8 +268,6 @@ class RetrainRunner:
                     draft = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
                     seconds = time.monotonic() - start_time
                 if is_saved := is_confirmed or draft.record.outcome is None:
-                    if keeps_coverage:
-                        self._check_coverage(draft)
                     await self._save_commit(draft, seconds)
             if needs_check:
                 needs_check = False
@@ -298,10 +291,15 @@ class RetrainRunner:
             await self._driver.refresh_progress()
         commit = await run_in_daemon_thread(draft.encode_record)
         if self.is_renewing:
-            await self._term.save_renewal(commit, self.record.model, combine_seconds)
+            await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
         else:
-            await self._term.save_commit(commit, combine_seconds)
-        if self.record.publish and commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
+            await self._term.save_commit(self.retrain, commit, combine_seconds)
+            self._first_round_time = min(self._first_round_time, time.monotonic())
+        if (
+            self.retrain.request.publish
+            and commit.outcome is not None
+            and commit.outcome.state is RetrainState.PUBLISHED
+        ):
             self._publication = commit.model.version, time.monotonic()
         if not is_overlapped:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
@@ -315,3 +313,13 @@ class RetrainRunner:
     def _is_stalled(self) -> bool:
         progress = self._driver.progress
         return self._find_delay() is not None or bool(progress and progress.shard_errors)
+
+
+def _build_verdicts(listing: WindowListing, causes: dict[str, str]) -> dict[str, Verdict]:
+    """`causes` are those of the older snapshots of `listing` that cannot be used under its settings."""
+    settings, catalogs = listing.spec.settings, {item.catalog.snapshot: item.catalog for item in listing.snapshots}
+    digest = compute_settings_digest(settings)
+    return {
+        name: Verdict(compute_snapshot_key(catalogs[name], settings), cause, settings_digest=digest)
+        for name, cause in causes.items()
+    }

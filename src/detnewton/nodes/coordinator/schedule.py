@@ -1,366 +1,120 @@
-"""The built-in schedule.
-
-A due time is recorded in the transaction that submits its retrain, so it fires once whichever replica leads.
-The record is a set of recent due times rather than the highest one, so that a leader whose clock runs ahead does
-not suppress the retrains in between.
-"""
+"""Observes the data root for each model's schedule. `control.schedule` decides what is due."""
 
 import asyncio
 import logging
 import math
-import re
 import time
-from collections import deque
-from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
-
-from detnewton.api import ScheduleStatus
-from detnewton.concurrency.tasks import start_task
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.control import schedule
+from detnewton.control.commands import PreloadSnapshot
+from detnewton.control.planning import DueListing, Observations
+from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.data.listing import has_marker
-from detnewton.errors import DetnewtonError
-from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
-from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import (
-    find_blocked_snapshot,
-    find_ignored_snapshot,
-    find_nested_marker,
-    find_newest_snapshot,
-)
-from detnewton.nodes.coordinator.identity import reserve_configured_labels
-from detnewton.nodes.coordinator.name_cycle import NameCycle
-from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
-from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
+from detnewton.nodes.coordinator.snapshot_watch import observe_listing
 from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.coordinator.storage_timeout import StorageTimeout
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
-from detnewton.storage.archive.entry import Channel
-from detnewton.storage.archive.errors import HistoryUnavailableError
 
 logger = logging.getLogger(__name__)
 
-RECORDED_DUE_TIME_COUNT = 100
 MAX_POLL_SECONDS = 1.0
-_EPOCH_DIRECTIVE = re.compile(r"(%%)|%[-_0^#]*[0-9]*[EO]?s")
-_DIRECTIVE = re.compile(r"%[-_0^#]*[0-9]*[EO]?(.)")
-_TIME_FIELDS = "YmdHMS"
-_DIRECTIVE_FIELDS = (
-    {field: field for field in _TIME_FIELDS}
-    | dict.fromkeys("yGg", "Y")
-    | dict.fromkeys("UVW", "m")
-    | {"e": "d", "k": "H", "j": "md", "F": "Ymd", "D": "mdY", "R": "HM", "T": "HMS", "s": _TIME_FIELDS}
-)
-"""The `_TIME_FIELDS` that each numeric directive writes. A week has the rank of a month."""
+IDLE_SEARCH_COUNT = 20
+"""The searches of the root in an interval whose due time has fired."""
 
 
-def compute_due_time(settings: ScheduleSettings, now: float, interval_count: int = 0) -> float:
-    """Return the latest due time at or before `now`, moved forward by `interval_count` intervals."""
-    index = math.floor((now - settings.offset_seconds) / settings.interval_seconds) + interval_count
-    return index * settings.interval_seconds + settings.offset_seconds
-
-
-def format_snapshot(settings: ScheduleSettings, due_at: float) -> str | None:
-    """Return the name of the snapshot that is due at `due_at`, or None if the schedule discovers snapshots."""
-    if settings.snapshot_pattern is None:
-        return None
-    unix_time = math.floor(due_at - settings.snapshot_lag_seconds)
-    # For `%s`, `strftime` would interpret the fields of the UTC time in the local time zone.
-    pattern = _EPOCH_DIRECTIVE.sub(lambda match: match[1] or str(unix_time), settings.snapshot_pattern)
-    return time.strftime(pattern, time.gmtime(unix_time))
-
-
-def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: float) -> ScheduleStatus:
-    settings = state.override or configured
-    has_fired = compute_due_time(settings, now) in state.fired_due_times
-    return ScheduleStatus(
-        settings=settings,
-        last_snapshot=state.last_snapshot,
-        last_retrain_id=state.last_retrain_id,
-        last_due_at=state.fired_due_times[-1] if state.fired_due_times else None,
-        next_due_at=compute_due_time(settings, now, int(has_fired)) if settings.enabled else None,
-        preloaded_snapshot=state.preloaded_snapshot,
-    )
-
-
-def has_ordered_names(pattern: str) -> bool:
-    """Return whether later times give newer names. Those of a pattern such as `%H` wrap around."""
-    return re.match(r"[^%]*%[YyFs]", pattern) is not None
-
-
-def has_misordered_fields(pattern: str) -> bool:
-    """Return whether `pattern` has the year, and a field before a longer one. Its names then do not sort by time."""
-    directives = _DIRECTIVE.findall(pattern)
-    fields = list(dict.fromkeys("".join(_DIRECTIVE_FIELDS.get(item, "") for item in directives)))
-    if "Y" not in fields:
-        return False
-    if not set(directives).isdisjoint("bBh"):  # A month's name is part of the form, so a window has only that month.
-        fields = [field for field in fields if field not in "Ym"]
-    return fields != sorted(fields, key=_TIME_FIELDS.index)
-
-
-async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
+async def run_schedules(term: LeaderTerm, problems: dict[str, str]) -> None:
     """Run every model's schedule in its own task, so that none waits for another's files, until the term ends.
 
     Meanwhile, `problems` has the cause for each model whose schedule has failed in its latest step.
     """
-    tasks: dict[str, asyncio.Task[None]] = {}
     try:
-        while True:
-            changed = term.changes.get_next_change()
-            for name in {DEFAULT_MODEL, *config.models, *term.queue.control.named_schedules} - tasks.keys():
-                tasks[name] = start_task(ScheduleRunner(term, config, name, problems).run())
-            await changed.wait()
+        await term.run_for_each(
+            lambda: {DEFAULT_MODEL, *term.config.models, *term.state.models},
+            lambda name: ScheduleRunner(term, name, problems).run(),
+        )
     finally:
-        for task in tasks.values():
-            task.cancel()
         problems.clear()
 
 
 class ScheduleRunner:
-    def __init__(
-        self, term: LeaderTerm, config: DeploymentConfig, model_name: str, problems: dict[str, str] | None = None
-    ) -> None:
+    def __init__(self, term: LeaderTerm, model_name: str, problems: dict[str, str]) -> None:
         self._term = term
-        self._config = config
-        self._location = create_location(config.snapshots)
+        self._location = create_location(term.config.snapshots)
         self._model_name = model_name
-        self._problems = {} if problems is None else problems
+        self._problems = problems
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
-        self._form_timeout = StorageTimeout("the search for snapshots with other names in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
-        self._skipped_snapshot: str | None = None
-        """The result of the last search, if `_was_in_service` made the schedule skip it."""
-        self._blocked_snapshot: tuple[tuple[float, int, str], str | None] | None = None
-        """The due time, published version and skipped snapshot of the last `find_blocked_snapshot`, and its result."""
-        self._ignored_snapshot: tuple[tuple[float, str], str | None] | None = None
-        """The due time and the last snapshot for which `find_ignored_snapshot` was last called, and its result."""
-        self._nested_marker: tuple[tuple[float, str], str | None] | None = None
-        """The due time and the marker for which `find_nested_marker` was last called, and its result."""
-        self._empty_due_times: deque[float] = deque(maxlen=2)
-        """The last due times for which discovery found no new snapshot at first."""
-        self._midpoint: tuple[float, str | None] | None = None
-        """The last due time whose interval is half over, and the new snapshot that was complete at that point."""
-
-    def _get_settings(self) -> ScheduleSettings:
-        return self._state.override or self._config.get_schedule(self._model_name)
-
-    @property
-    def _state(self) -> ScheduleState:
-        return self._term.queue.control.get_schedule(self._model_name)
+        self._discovery: Discovery | None = None
+        self._search_time = -math.inf
 
     async def run(self) -> None:
-        """Runs until it is cancelled, or ends the term."""
-        try:
-            await self._follow_schedule()
-        except Exception as error:
-            self._term.end(str(error) or repr(error))
-
-    async def _follow_schedule(self) -> None:
+        """Runs until it is cancelled."""
+        term = self._term
         while True:
-            changed = self._term.changes.get_next_change()
-            settings = self._get_settings()
+            changed = term.changes.get_next_change()
+            settings = schedule.get_settings(term.state, term.config, self._model_name)
             if not settings.enabled:
                 self._problems.pop(self._model_name, None)
+                self._discovery = None
                 await changed.wait()
                 continue
-            now = time.time()
-            await self._process_due_times(settings, now)
-            midpoint = compute_due_time(settings, now) + settings.interval_seconds / 2
-            remaining_seconds = (midpoint if now < midpoint else compute_due_time(settings, now, 1)) - time.time()
-            await asyncio.sleep(max(0.001, min(MAX_POLL_SECONDS, remaining_seconds)))
+            await self.run_step(settings, now := time.time())
+            await asyncio.sleep(max(0.001, min(MAX_POLL_SECONDS, compute_due_time(settings, now, 1) - time.time())))
 
-    async def _process_due_times(self, settings: ScheduleSettings, now: float) -> None:
+    async def run_step(self, settings: ScheduleSettings, now: float) -> None:
+        term, name, next_due_time = self._term, self._model_name, compute_due_time(settings, now, 1)
         try:
-            due_at, next_due_at = compute_due_time(settings, now), compute_due_time(settings, now, 1)
-            if due_at not in self._state.fired_due_times:
-                await self._submit_due_retrain(settings, due_at)
-            elif settings.snapshot_pattern is None:
-                await self._catch_up(settings, now)
-            if self._model_name == DEFAULT_MODEL and next_due_at - now <= settings.preload_seconds:
-                await self._preload_snapshot(settings, next_due_at)
-            self._problems.pop(self._model_name, None)
+            if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
+                await self._discover_snapshot(settings, now)
+            if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
+                listed = DueListing(due.request.compute_id(), await observe_listing(term, due.request), self._discovery)
+                await term.execute_plan(Observations(due_listings={name: listed}))
+                if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
+                    fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
+                    logger.info("scheduled retrain submitted", extra=fields)
+            upcoming = next_snapshot or self._discovery
+            if upcoming and name == DEFAULT_MODEL and next_due_time - now <= settings.preload_seconds:
+                await self._preload_snapshot(settings, upcoming.name)
+            self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
             raise
-        except Exception as error:  # An unreadable data root or a full queue is retried at the next step.
-            if (problem := str(error) or repr(error)) != self._problems.get(self._model_name):
-                logger.warning("the schedule cannot proceed", extra={"model": self._model_name, "reason": repr(error)})
-            self._problems[self._model_name] = problem
+        except Exception as error:  # An unreadable data root or a refusal is retried at the next step.
+            if (problem := str(error) or repr(error)) != self._problems.get(name):
+                logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
+            self._problems[name] = problem
 
-    async def _catch_up(self, settings: ScheduleSettings, now: float) -> None:
-        """Keep discovery from staying an interval behind, after a snapshot has used the due time of its successor."""
-        due_at, previous_due_at = compute_due_time(settings, now), compute_due_time(settings, now, -1)
-        if previous_due_at in self._empty_due_times and previous_due_at not in self._state.fired_due_times:
-            await self._submit_due_retrain(settings, previous_due_at)
-        elif now >= due_at + settings.interval_seconds / 2 and (self._midpoint is None or self._midpoint[0] != due_at):
-            is_punctual = now < due_at + settings.interval_seconds / 2 + 2 * MAX_POLL_SECONDS
-            self._midpoint = due_at, await self._find_snapshot(settings, due_at) if is_punctual else None
-
-    async def _find_snapshot(self, settings: ScheduleSettings, due_at: float) -> str | None:
-        if (snapshot := format_snapshot(settings, due_at)) or not self._config.snapshots.has_root:
-            return snapshot
-        known_snapshots = [self._state.last_snapshot, await self._read_published_snapshot()]
-        known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
-        search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
-        snapshot = await self._search_timeout.run_call(search, settings.interval_seconds)
-        # Submitting it again would undo the revert or the request that replaced it.
-        self._skipped_snapshot = snapshot if snapshot and await self._was_in_service(snapshot) else None
-        return None if self._skipped_snapshot else snapshot
-
-    async def _was_in_service(self, snapshot: str) -> bool:
-        newest_snapshot = self._term.queue.control.get_model(self._model_name).newest_snapshot
-        if is_older(newest_snapshot, snapshot):
-            return False
-        if is_older(snapshot, newest_snapshot):
-            entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-            if entry is None or not entry.is_operator_choice:
-                return False  # The numbers may have restarted. Admission still refuses to repeat a replaced retrain.
-        with suppress(HistoryUnavailableError):  # The submission decides whether it needs the unreadable entry.
-            async for publication in self._term.publications.iterate_publications(self._model_name):
-                if publication.snapshot == snapshot:
-                    return True
-        return snapshot == newest_snapshot
-
-    async def _check_blocked_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if a snapshot has been marked at or below a name that left service.
-
-        A search that finds none holds for its due time.
-        The schedule does not submit it: a copy of the root or a late file gives withdrawn data a new marker too.
-        """
-        # The search does not return the schedule's own last snapshot.
-        replaced = self._skipped_snapshot or self._term.queue.control.get_model(self._model_name).newest_snapshot
-        entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-        if entry is None or not self._config.snapshots.has_root or self._term.queue.list_queued(self._model_name):
+    async def _discover_snapshot(self, settings: ScheduleSettings, now: float) -> None:
+        state = self._term.state
+        is_due = schedule.find_unfired_time(state, settings, self._model_name, now) is not None
+        is_recent = 0 <= now - self._search_time < settings.interval_seconds / IDLE_SEARCH_COUNT
+        if not self._term.config.snapshots.has_root or (is_recent and not is_due):
             return
-        if not is_older(published := entry.decode_model().snapshot, replaced):
+        pattern, self._search_time = schedule.get_followed_pattern(state, settings, self._model_name), now
+
+        def search_root() -> Discovery | None:
+            """A series that was not declared is followed for as long as the root has a snapshot of it."""
+            if pattern and (newest := find_newest_snapshot(self._location, settings.marker, pattern, None)):
+                return Discovery(newest[0], pattern, now)
+            other = None if settings.snapshot_pattern else discover_pattern(self._location, settings.marker)
+            newest = find_newest_snapshot(self._location, settings.marker, other, None) if other else None
+            return Discovery(newest[0], other, now) if other and newest else None
+
+        found = await self._search_timeout.run_call(search_root, settings.interval_seconds)
+        if not (found and self._discovery and found[:2] == self._discovery[:2]):
+            self._discovery = found
+
+    async def _preload_snapshot(self, settings: ScheduleSettings, snapshot: str) -> None:
+        state = self._term.state
+        model = state.get_model(self._model_name)
+        served_snapshot = model.publication.snapshot.name if model.publication else None
+        if snapshot in (state.preloaded_snapshot, model.schedule.last_snapshot, served_snapshot):
             return
-        if self._blocked_snapshot != ((due_at, entry.version, replaced), None):
-            arguments = self._location, settings.marker, replaced, published, entry.committed_at
-            name = await self._form_timeout.run_call(
-                partial(find_blocked_snapshot, *arguments), settings.interval_seconds
-            )
-            self._blocked_snapshot = (due_at, entry.version, replaced), name
-        if name := self._blocked_snapshot and self._blocked_snapshot[1]:
-            raise DetnewtonError(
-                f"snapshot {name!r} has a new {settings.marker} file, but is skipped, because {replaced!r} has been "
-                f"taken out of service; request a retrain of it if its data is correct, or delete {replaced!r} if "
-                "that is misnamed"
-            )
-
-    async def _check_ignored_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if the snapshots may have been renamed. It searches once for each due time that follows an idle one.
-
-        The schedule does not follow them: a backfill or another model's new series looks the same.
-        """
-        previous_due_at = compute_due_time(settings, due_at - settings.interval_seconds / 2)
-        is_idle = previous_due_at in self._empty_due_times and previous_due_at not in self._state.fired_due_times
-        if not (is_idle and self._config.snapshots.has_root):
-            return
-        if not (last_snapshot := self._state.last_snapshot or await self._read_published_snapshot()):
-            return
-        if self._ignored_snapshot is None or self._ignored_snapshot[0] != (due_at, last_snapshot):
-            others = [
-                record.snapshot for record in self._term.queue.records.values() if record.model != self._model_name
-            ]
-            search, name = partial(find_ignored_snapshot, self._location, settings.marker, last_snapshot, others), None
-            with suppress(DetnewtonError):  # The schedule does not depend on the other series being readable.
-                name = await self._form_timeout.run_call(search, settings.interval_seconds)
-            self._ignored_snapshot = (due_at, last_snapshot), name
-        if name := self._ignored_snapshot[1]:
-            raise DetnewtonError(
-                f"no complete snapshot follows {last_snapshot!r}, and {name!r} is ignored, because it has another "
-                "form of name; if the series has been renamed, set snapshot_pattern for one due time"
-            )
-
-    async def _check_nested_markers(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if a model without any snapshot has markers below the depth of the search. It searches once a due time.
-
-        The schedule does not follow them: they may be those of shards.
-        """
-        if self._state.last_snapshot or self._term.queue.list_queued(self._model_name):
-            return
-        if not self._config.snapshots.has_root or await self._read_published_snapshot():
-            return
-        if self._nested_marker is None or self._nested_marker[0] != (due_at, settings.marker):
-            search, name = partial(find_nested_marker, self._location, settings.marker), None
-            with suppress(DetnewtonError):  # The schedule does not depend on the nested directories being readable.
-                name = await self._form_timeout.run_call(search, settings.interval_seconds)
-            self._nested_marker = (due_at, settings.marker), name
-        if name := self._nested_marker[1]:
-            raise DetnewtonError(
-                f"it has found no complete snapshot: {name.split('/')[0]!r} has no {settings.marker} file, and the one "
-                f"in {name!r} is ignored, because that directory may be a shard; if it is a snapshot, set "
-                "snapshot_pattern or publish one retrain by hand, otherwise write that file in the snapshot's directory"
-            )
-
-    async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
-        window_size = self._config.get_training(self._model_name).window
-        if window_size > 1 and has_misordered_fields(settings.snapshot_pattern or ""):
-            raise DetnewtonError(
-                f"window={window_size} orders snapshots by their numbers, and those of snapshot_pattern "
-                f"{settings.snapshot_pattern!r} do not follow the time; name them as in '%Y-%m-%d', or set window=1"
-            )
-        snapshot = await self._find_snapshot(settings, due_at)
-        if snapshot is None:
-            if due_at > max(self._empty_due_times, default=-math.inf):
-                self._empty_due_times.append(due_at)
-            await self._check_nested_markers(settings, due_at)
-            await self._check_ignored_snapshots(settings, due_at)
-            await self._check_blocked_snapshots(settings, due_at)
-            return
-        # A snapshot that has waited for over half an interval belongs to the previous due time.
-        is_overdue = self._midpoint is not None and self._midpoint[1] == snapshot != self._state.last_snapshot
-        published_snapshot = await self._read_published_snapshot()
-        # Due times order names that wrap around, unless this leader's clock is behind an earlier leader's.
-        allows_older = settings.snapshot_pattern is not None and not has_ordered_names(settings.snapshot_pattern)
-        is_clock_behind = due_at <= max(self._state.fired_due_times, default=-math.inf)
-        if is_older(snapshot, published_snapshot) and (is_clock_behind or not allows_older):
-            raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because {published_snapshot!r} is published")
-
-        def check_still_due() -> None:
-            # The queue's lock, the store or the data root may have blocked for the whole of an outage.
-            if self._get_settings() != settings:
-                raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because the schedule has been changed")
-            if format_snapshot(settings, compute_due_time(settings, time.time())) not in (None, snapshot):
-                raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because a later due time has passed")
-
-        def record_firing(retrain_id: str) -> None:
-            state = self._term.queue.control.ensure_schedule(self._model_name)
-            if not is_overdue:
-                state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
-            state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
-            state.resolved_retrain_id = retrain_id
-
-        spec = RetrainSpec(
-            snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
-        )
-        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
-        if allows_older and settings.snapshot_pattern:
-            named_at = due_at - settings.snapshot_lag_seconds
-            retrain = replace(
-                retrain, name_cycle=NameCycle(settings.snapshot_pattern, named_at, settings.interval_seconds)
-            )
-        retrain_id = await operations.submit_retrain(
-            self._term,
-            self._config.snapshots,
-            reserve_configured_labels(self._config, retrain),
-            waits_on=Exception,
-            before_submit=check_still_due,
-            on_submit=record_firing,
-        )
-        logger.info("scheduled retrain submitted", extra={"retrain": retrain_id, "snapshot": snapshot})
-
-    async def _read_published_snapshot(self) -> str:
-        """Return an empty name if no model is published."""
-        published = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-        return published.decode_model().snapshot if published else ""
-
-    async def _preload_snapshot(self, settings: ScheduleSettings, due_at: float) -> None:
-        snapshot = await self._find_snapshot(settings, due_at)
-        if snapshot is None or snapshot in (self._state.preloaded_snapshot, self._state.last_snapshot):
+        if self._discovery and snapshot in model.snapshots:
             return
         check = partial(has_marker, self._location, snapshot, settings.marker)
         if not settings.marker or await self._marker_timeout.run_call(check, settings.interval_seconds):
-            await operations.preload_snapshot(self._term, snapshot)
+            await self._term.execute_command(PreloadSnapshot(snapshot))

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -23,56 +24,82 @@ from detnewton.api import (
     VersionOverview,
     WorkerStatus,
 )
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.deployment import DeploymentConfig, reserve_columns
+from detnewton.control.admission import get_served_label
+from detnewton.control.attempts import is_in_service
+from detnewton.control.planning import list_queue
+from detnewton.control.schedule import compute_due_time, get_settings, is_plain_pause
+from detnewton.control.state import ClusterState, Retrain
+from detnewton.control.workers import merge_workers
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.expected_workers import merge_workers
+from detnewton.nodes.coordinator.expected_workers import describe_connections
 from detnewton.nodes.coordinator.leader import LiveState
-from detnewton.nodes.coordinator.problems import describe_resubmission, get_inherited_settings, list_problems
-from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, is_plain_pause
+from detnewton.nodes.coordinator.problems import describe_resubmission, list_problems
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.schedule import describe_schedule
-from detnewton.nodes.coordinator.stored_state import read_control, read_input, read_record, read_records
+from detnewton.nodes.coordinator.retrain_lookup import find_retrain
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
 
 _UNPUBLISHED_STATES = (RetrainState.REJECTED, RetrainState.FAILED)
+_MAX_SETTINGS_BYTES = 4096
 
 
-def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | None) -> RetrainStatus:
-    """If `record` is published, the head must have been confirmed after it was read."""
-    state, reason = _derive_state(replica, record, live)
-    published, replaced_by = replica.require_log().get_channel(Channel.PUBLISHED, record.model), None
-    if state == RetrainState.PUBLISHED and published is not None and published.retrain_id != record.id:
-        replaced_by = published.version
-    is_active = live is not None and live.retrain_id == record.id and not record.is_finished
+def describe_retrain(
+    replica: Replica, control: ClusterState, retrain: Retrain, live: LiveState | None
+) -> RetrainStatus:
+    request, attempt = retrain.request, retrain.attempt
+    state, reason = _derive_state(replica, retrain, live)
+    publication, replaced_by = control.get_model(request.model).publication, None
+    if state is RetrainState.PUBLISHED and publication and not is_in_service(control, retrain, attempt):
+        replaced_by = publication.version
+    is_active = live is not None and live.retrain_id == retrain.id and not retrain.is_finished
+    has_settings = retrain.id in control.retrains and len(encode_value(request.settings)) <= _MAX_SETTINGS_BYTES
     return RetrainStatus(
-        id=record.id,
-        snapshot=record.snapshot,
+        id=retrain.id,
+        snapshot=request.snapshot.name,
         state=state,
         reason=reason,
-        round_count=record.round_count,
-        rounds=record.rounds,
-        version=record.version,
-        is_input_error=record.is_input_error,
-        gate=record.gate,
-        shard_errors=record.shard_errors,
-        skipped_snapshots=record.skipped_snapshots,
-        settings=record.settings,
-        attempt=record.attempt,
-        submitted_at=record.submitted_at,
-        finished_at=record.finished_at,
-        age_seconds=max(0.0, (record.finished_at or time.time()) - record.submitted_at),
+        round_count=attempt.rounds[-1].round_number if attempt.rounds else 0,
+        rounds=attempt.rounds,
+        version=attempt.version,
+        is_input_error=attempt.is_input_error,
+        gate=attempt.gate,
+        shard_errors=attempt.shard_errors,
+        skipped_snapshots=attempt.files.skipped_snapshots if attempt.files else {},
+        settings=reserve_columns(request.settings, set(attempt.reserved_columns)) if has_settings else None,
+        attempt=attempt.number,
+        submitted_at=attempt.submitted_at,
+        finished_at=attempt.finished_at,
+        age_seconds=max(0.0, (attempt.finished_at or time.time()) - attempt.submitted_at),
         deadline_seconds=replica.config.timing.deadline_seconds,
         progress=live.progress if live and is_active else None,
-        cursor=compute_digest(encode_value((record.id, record.attempt, record.version, state, reason)))[:16],
-        model=record.model,
-        publish=record.publish,
+        cursor=compute_digest(encode_value((retrain.id, attempt.number, attempt.version, state, reason)))[:16],
+        model=request.model,
+        publish=request.publish,
         replaced_by=replaced_by,
-        follow_up_id=record.follow_up_id,
-        slowest_worker=_find_slowest_worker(record.rounds),
+        follow_up_id=retrain.id if attempt.is_follow_up else None,
+        slowest_worker=_find_slowest_worker(attempt.rounds),
+        logical_time=request.snapshot.time.value if request.snapshot.time else None,
+    )
+
+
+def describe_schedule(config: DeploymentConfig, control: ClusterState, model_name: str) -> ScheduleStatus:
+    settings, state, now = (
+        get_settings(control, config, model_name),
+        control.get_model(model_name).schedule,
+        time.time(),
+    )
+    has_fired = compute_due_time(settings, now) in state.fired_due_times
+    return ScheduleStatus(
+        settings=settings,
+        last_snapshot=state.last_snapshot,
+        last_retrain_id=state.last_retrain_id,
+        last_due_at=state.fired_due_times[-1] if state.fired_due_times else None,
+        next_due_at=compute_due_time(settings, now, int(has_fired)) if settings.enabled else None,
+        preloaded_snapshot=control.preloaded_snapshot if model_name == DEFAULT_MODEL else None,
     )
 
 
@@ -85,14 +112,15 @@ def _find_slowest_worker(rounds: list[RoundOverview]) -> SlowestWorker | None:
     return None if worker is None else SlowestWorker(worker=worker, lag_seconds=lags[worker])
 
 
-def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | None) -> tuple[RetrainState, str]:
-    if record.is_finished:
-        return record.state, record.reason
+def _derive_state(replica: Replica, retrain: Retrain, live: LiveState | None) -> tuple[RetrainState, str]:
+    attempt = retrain.attempt
+    if retrain.is_finished:
+        return attempt.state, attempt.reason
     if live is None:
         problem = replica.leader.get_commit_problem() or replica.history.problem
         return RetrainState.DELAYED, "no leader is answering" + (f"; {problem}" if problem else "")
-    if live.retrain_id != record.id:
-        return record.state if record.yielded_at is None else RetrainState.DELAYED, record.reason
+    if live.retrain_id != retrain.id:
+        return RetrainState.PENDING if attempt.yielded_at is None else RetrainState.DELAYED, attempt.reason
     if live.commit_problem:
         return RetrainState.DELAYED, f"retrying after a failed write: {live.commit_problem}"
     if live.progress is None:
@@ -101,59 +129,43 @@ def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | Non
 
 
 async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatus:
-    store, log = replica.consensus.store, replica.require_log()
-    record = await read_record(store, log, retrain_id)
-    live = None if record.is_finished else await replica.fetch_live_state()
-    if live is not None and live.retrain_id != record.id:
-        record = await read_record(store, log, retrain_id)  # It may have finished since the first read.
-    if record.state == RetrainState.PUBLISHED:
-        await log.confirm_head()
-    return describe_retrain(replica, record, live)
-
-
-async def _read_current_records(replica: Replica) -> list[RetrainRecord]:
-    """Return all records but the aliases. Read again if an unfinished retrain changes its id between the two reads."""
-    while True:
-        control = await read_control(replica.consensus.store)
-        unfinished_ids = control.runnable_ids + control.waiting_ids
-        records = await read_records(replica.consensus.store, unfinished_ids + control.finished_ids)
-        records = [record for record in records if not record.resolved_id]
-        is_complete = {record.id for record in records}.issuperset(unfinished_ids)
-        if is_complete or await read_control(replica.consensus.store) == control:
-            return records
+    control = await replica.read_state()
+    retrain = await find_retrain(control, replica.require_log(), retrain_id)
+    live = None if retrain.is_finished else await replica.fetch_live_state()
+    if live is not None and live.retrain_id != retrain.id:  # It may have finished since the first read.
+        retrain = await find_retrain(control := await replica.read_state(), replica.require_log(), retrain_id)
+    return describe_retrain(replica, control, retrain, live)
 
 
 async def read_recent_retrains(replica: Replica, limit: int, model_name: str | None = None) -> list[RetrainStatus]:
-    log = replica.require_log()
-    records, live = await asyncio.gather(_read_current_records(replica), replica.fetch_live_state())
-    records = [record for record in records if model_name in (None, record.model)]
-    await log.confirm_head()
-    records.sort(key=lambda record: record.submitted_at, reverse=True)
+    control, live = await asyncio.gather(replica.read_state(), replica.fetch_live_state())
+    retrains = [retrain for retrain in control.retrains.values() if model_name in (None, retrain.request.model)]
+    retrains.sort(key=lambda retrain: retrain.attempt.queue_position, reverse=True)
     # `limit` omits finished retrains only.
-    listed = [record for index, record in enumerate(records) if index < limit or not record.is_finished]
-    return [describe_retrain(replica, record, live) for record in listed]
+    listed = [retrain for index, retrain in enumerate(retrains) if index < limit or not retrain.is_finished]
+    return [describe_retrain(replica, control, retrain, live) for retrain in listed]
 
 
 @dataclass
 class StoredView:
     """Empty where the replica could not confirm the stored state."""
 
-    control: ControlState | None = None
-    current: RetrainRecord | None = None
-    yielded: RetrainRecord | None = None
+    control: ClusterState | None = None
+    current: Retrain | None = None
+    yielded: Retrain | None = None
     """The first retrain after `current` that has yielded because of a delay."""
-    oldest: list[RetrainRecord] = field(default_factory=list)
+    oldest: list[Retrain] = field(default_factory=list)
     """Each model's unfinished retrain with the earliest submission."""
     head: Entry | None = None
     latest: dict[str, Entry | None] = field(default_factory=dict)
     published: dict[str, Entry | None] = field(default_factory=dict)
     """`latest` and `published` have a key for every model that is configured or has been used."""
     publications: dict[str, VersionOverview] = field(default_factory=dict)
-    unpublished: dict[str, tuple[RetrainRecord, Action]] = field(default_factory=dict)
+    unpublished: dict[str, tuple[Retrain, Action]] = field(default_factory=dict)
     """By model: its last publishing retrain, if that was rejected or has failed, and how to submit it again."""
     mismatched_labels: dict[str, tuple[str, str]] = field(default_factory=dict)
     """By model: the label in service and the configured one, if they differ."""
-    latest_record: RetrainRecord | None = None
+    latest_retrain: Retrain | None = None
     """The retrain of the newest round of `default`."""
 
 
@@ -178,43 +190,36 @@ async def read_cluster_view(replica: Replica) -> ClusterView:
     )
     workers = live.workers if live else None
     if workers is None:
-        workers = merge_workers(replica.stored_workers, replica.leader.hub.get_workers(), time.time())
+        connected = describe_connections(replica.leader.hub.get_workers())
+        workers = [worker.status for worker in merge_workers(replica.get_state(), connected, time.time()).values()]
     return ClusterView(health, dict(zip(names, peers, strict=True)), live, stored, workers)
 
 
 async def _read_stored_view(replica: Replica) -> StoredView:
-    view, store = StoredView(), replica.consensus.store
-    if replica.log is None:
+    view, log, config = StoredView(), replica.log, replica.config
+    if log is None:
         return view
     with suppress(*UNAVAILABLE_ERRORS):
-        view.control, view.head = await asyncio.gather(read_control(store), replica.log.confirm_head())
-        names = {DEFAULT_MODEL, *replica.config.models, *view.control.models, *view.control.named_schedules}
-        for name in sorted(names.union(view.head.models if view.head else ())):
-            view.latest[name] = replica.log.get_channel(Channel.LATEST, name)
-            view.published[name] = replica.log.get_channel(Channel.PUBLISHED, name)
+        control = view.control = await replica.read_state()
+        view.head = log.get_channel(Channel.HEAD)
+        for name in sorted({DEFAULT_MODEL, *config.models, *control.models}):
+            view.latest[name] = log.get_channel(Channel.LATEST, name)
+            view.published[name] = log.get_channel(Channel.PUBLISHED, name)
+        for name, model in control.models.items():
+            if (label := get_served_label(model)) and label != (configured_label := config.get_training(name).label):
+                view.mismatched_labels[name] = label, configured_label
+            last = control.retrains.get(model.last_retrain_id)
+            if last and model.last_outcome in _UNPUBLISHED_STATES and last.attempt.state in _UNPUBLISHED_STATES:
+                view.unpublished[name] = last, describe_resubmission(config, model, last)
+        if latest := view.latest[DEFAULT_MODEL]:
+            view.latest_retrain = control.retrains.get(latest.retrain_id)
+        queue = list_queue(control)
+        view.current = queue[0] if queue and queue[0].is_runnable else next(reversed(queue), None)
+        view.yielded = next((retrain for retrain in queue[1:] if retrain.attempt.yielded_at), None)
+        view.oldest = list({retrain.request.model: retrain for retrain in reversed(control.list_unfinished())}.values())
         for name, entry in view.published.items():
             if entry is not None:
-                view.publications[name] = await describe_version(replica.log, entry)
-        for name, model in view.control.models.items():
-            if model.label and model.label != (configured_label := replica.config.get_training(name).label):
-                view.mismatched_labels[name] = model.label, configured_label
-        models = view.control.models.values()
-        last_ids = [model.last_retrain_id for model in models if model.last_outcome in _UNPUBLISHED_STATES]
-        records = [record for record in await read_records(store, last_ids) if record.state in _UNPUBLISHED_STATES]
-        inputs = await asyncio.gather(*(read_input(store, record.id) for record in records))
-        for record, retrain in zip(records, inputs, strict=True):
-            configured = get_inherited_settings(replica.config, retrain) if retrain else replica.config.training
-            view.unpublished[record.model] = record, describe_resubmission(retrain, configured)
-        if latest := view.latest[DEFAULT_MODEL]:
-            view.latest_record = next(iter(await read_records(store, [latest.retrain_id])), None)
-        records = await read_records(store, view.control.runnable_ids + view.control.waiting_ids[::-1])
-        view.current = next(iter(records), None)
-        view.yielded = next((record for record in records[1:] if record.yielded_at and not record.is_finished), None)
-        unfinished = [record for record in records if not (record.is_finished or record.resolved_id)]
-        unfinished.sort(key=lambda record: record.submitted_at, reverse=True)
-        view.oldest = list({record.model: record for record in unfinished}.values())
-        if view.current and view.current.is_finished:
-            await replica.log.confirm_head()
+                view.publications[name] = await describe_version(log, entry)
     return view
 
 
@@ -225,7 +230,8 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
     leader_name = last_seen_leader.name if last_seen_leader and control is not None else None
     healths = view.peers | {replica.identity.name: view.health}
     urls = {**replica.consensus.peer_urls, replica.identity.name: replica.identity.url}
-    unfinished_ids = control.runnable_ids + control.waiting_ids if control else []
+    unfinished_ids = [retrain.id for retrain in list_queue(control)] if control else []
+    describe = partial(describe_retrain, replica, control or ClusterState(), live=view.live)
     status = ClusterStatus(
         replica=replica.identity.name,
         leader=leader_name,
@@ -235,19 +241,19 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         workers=[worker for worker in view.workers if worker.state is not ConnectionState.DISCONNECTED],
         disconnected_workers=[worker for worker in view.workers if worker.state is ConnectionState.DISCONNECTED],
         sites=_summarize_sites(replica.config, view.workers),
-        latest_version=max(state.get_newest_version() for state in stored.head.models.values())
+        latest_version=max((state.get_newest_version() for state in stored.head.models.values()), default=None)
         if stored.head
         else None,
         published_version=_get_version(stored.published.get(DEFAULT_MODEL)),
-        retrain=describe_retrain(replica, stored.current, view.live) if stored.current else None,
+        retrain=describe(stored.current) if stored.current else None,
         queued_retrain_ids=[other for other in unfinished_ids if not stored.current or other != stored.current.id],
-        schedule=describe_schedule(replica.config.schedule, control.schedule, time.time()) if control else None,
+        schedule=describe_schedule(replica.config, control, DEFAULT_MODEL) if control else None,
         models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
     )
-    yielded = describe_retrain(replica, stored.yielded, view.live) if stored.yielded else None
+    yielded = describe(stored.yielded) if stored.yielded else None
     schedule_problems = view.live.schedule_problems if view.live else {}
     others = [record for record in stored.oldest if record not in (stored.current, stored.yielded)]
-    queued = [describe_retrain(replica, record, view.live) for record in others]
+    queued = [describe(record) for record in others]
     late = [retrain for retrain in queued if retrain.age_seconds > retrain.deadline_seconds]
     problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems, late)
     return replace(status, problems=problems)
@@ -257,9 +263,9 @@ def _get_version(entry: Entry | None) -> int | None:
     return entry.version if entry else None
 
 
-def compute_max_age_seconds(config: DeploymentConfig, control: ControlState, name: str) -> float | None:
+def compute_max_age_seconds(config: DeploymentConfig, control: ClusterState, name: str) -> float | None:
     """Return the age at which model `name` is stale, or None if it is neither configured nor scheduled."""
-    state, configured = control.get_schedule(name), config.get_schedule(name)
+    state, configured = control.get_model(name).schedule, config.get_schedule(name)
     schedule = state.override or configured
     interval_seconds = schedule.interval_seconds
     if is_plain_pause(schedule):
@@ -268,9 +274,9 @@ def compute_max_age_seconds(config: DeploymentConfig, control: ControlState, nam
     return interval_seconds + config.timing.deadline_seconds if is_periodic else None
 
 
-def _describe_model(replica: Replica, stored: StoredView, control: ControlState, name: str) -> ModelStatus:
+def _describe_model(replica: Replica, stored: StoredView, control: ClusterState, name: str) -> ModelStatus:
     published, now = stored.publications.get(name), time.time()
-    schedule = describe_schedule(replica.config.get_schedule(name), control.get_schedule(name), now)
+    schedule = describe_schedule(replica.config, control, name)
     max_age_seconds = compute_max_age_seconds(replica.config, control, name) or math.inf
     return ModelStatus(
         name=name,

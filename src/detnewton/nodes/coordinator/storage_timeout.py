@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.errors import DataUnavailableError
-from detnewton.nodes.coordinator.file_watcher import LISTING_TIMEOUT_SECONDS, SLOW_LISTING_SECONDS
+from detnewton.nodes.coordinator.listing import LISTING_TIMEOUT_SECONDS, SLOW_LISTING_SECONDS
 
 T = TypeVar("T")
 

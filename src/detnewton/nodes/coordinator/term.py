@@ -1,25 +1,27 @@
-"""One leader term's copy of the stored state, and the only path by which it is written."""
+"""One leader term's control state, and the only path by which it is saved."""
 
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from detnewton.api import ErrorCode
 from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import start_task
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control import commands
+from detnewton.control.attempts import decide_outcome
+from detnewton.control.documents import encode_changes
+from detnewton.control.planning import Observations, apply_plan
+from detnewton.control.state import ClusterState, Retrain
+from detnewton.control.transitions import apply_command
 from detnewton.errors import DetnewtonError
-from detnewton.formats.reports import Outcome, RequestIdentity, RetrainState, RoundSummary
-from detnewton.nodes.coordinator.admission import describe_published_model
-from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.listing_durations import ListingDurations
-from detnewton.nodes.coordinator.publications import PublicationCache
-from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
-from detnewton.nodes.coordinator.records import RetrainRecord
-from detnewton.nodes.coordinator.stored_state import read_queue
-from detnewton.nodes.coordinator.window import CatalogCache
+from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
+from detnewton.nodes.coordinator.listing import WindowLister
+from detnewton.nodes.coordinator.retrain_lookup import summarize_round
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.silence import SilenceHistory
@@ -27,9 +29,13 @@ from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.election import Leadership
-from detnewton.storage.consensus.store import Store, StoreError, TransactionTooLargeError, build_operations
+from detnewton.storage.consensus.store import StoreError
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_NO_OBSERVATIONS = Observations()
 
 
 class TermEndedError(DetnewtonError):
@@ -41,44 +47,34 @@ UNAVAILABLE_ERRORS = (StoreError, HistoryUnavailableError, CommitRejectedError, 
 
 
 class LeaderTerm:
-    """Change the queue only inside `lock_queue`, and call one of the `save_*` methods before leaving it.
+    """Call the `save_*` methods inside `lock_writes`. Each also applies what `plan_commands` then decides.
 
     A failed write may still be applied later, so it ends the term. The next term has a new fence, which excludes the
-    write from then on, and reads the state from the store again. A write that is too large is never sent: it
-    raises `ApiError`, and `queue` is replaced by the stored one.
+    write from then on, and reads the state from the log again.
     """
 
     def __init__(
         self,
         leadership: Leadership,
-        store: Store,
         log: VersionLog,
-        queue: RetrainQueue,
+        state: ClusterState,
+        config: DeploymentConfig,
         metrics: CoordinatorMetrics,
-        is_head_current: bool = False,
     ) -> None:
         self.epoch = leadership.epoch
-        self.store = store
         self.log = log
-        self.queue = queue
+        self.state = state
+        """Outside `lock_writes`, it may have a change that is still being saved. Clients are never shown it."""
+        self.config = config
         self.changes = ChangeNotifier()
-        """Notified after each saved change."""
-        self.catalogs = CatalogCache()
-        self.publications = PublicationCache(log)
-        self.listing_durations = ListingDurations()
+        self.lister = WindowLister(config)
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
-        """Of the retrains that have yielded, by id and attempt."""
-        self.refused_follow_up_ids: set[str] = set()
-        """The partial retrains whose automatic follow-ups cannot be queued."""
-        self.configured_markers: frozenset[str] = frozenset()
-        self.on_listed: Callable[[RetrainRecord], None] = lambda record: None
-        """Called under the queue's lock with a retrain that has become the active one, before that is saved."""
+        """Of the attempts that have yielded, by retrain id and attempt number."""
         self._fence = leadership.fence
         self._metrics = metrics
         self._lock = asyncio.Lock()
         self._ended = asyncio.Event()
         self._end_reason = ""
-        self._is_head_confirmed = is_head_current
 
     def end(self, reason: str) -> None:
         self._end_reason = self._end_reason or reason
@@ -88,113 +84,113 @@ class LeaderTerm:
         await self._ended.wait()
         raise TermEndedError(self._end_reason)
 
-    def is_active(self, record: RetrainRecord) -> bool:
-        """Return whether this attempt of the retrain is at the head of the queue."""
-        active = self.queue.get_active()
-        return active is not None and (active.id, active.attempt) == (record.id, record.attempt)
+    def is_running(self, retrain: Retrain) -> bool:
+        """Return whether the attempt of `retrain` is still the one to run."""
+        current = self.state.find_attempt(retrain.id, retrain.attempt.number)
+        return current is not None and current.attempt.state is RetrainState.RUNNING
 
     @asynccontextmanager
-    async def lock_queue(self) -> AsyncIterator[RetrainQueue]:
+    async def lock_writes(self) -> AsyncIterator[None]:
         """Serialize writes, including the choice of the next version number."""
         async with self._lock:
             if self._ended.is_set():
                 raise TermEndedError(self._end_reason)
-            yield self.queue
+            yield
 
-    async def read_head_version(self) -> int:
-        """Bring the log's head up to date. Only this term saves versions, so only the first call reads the store."""
-        if not self._is_head_confirmed:
-            await self.log.confirm_head()
-            self._is_head_confirmed = True
-        return await self.log.get_next_version() - 1
+    async def run_for_each(self, list_keys: Callable[[], Iterable[T]], run: Callable[[T], Awaitable[None]]) -> None:
+        """Keep one task for each key that the state gives, until this is cancelled. An exception ends the term."""
 
-    def check_publication(self, record: RetrainRecord) -> None:
-        """Raise `ApiError` unless the unfinished `record` may publish. The log's head must be up to date."""
-        self.queue.check_publication(record.id, describe_published_model(self.log, record.model))
-
-    async def save_changes(self) -> None:
-        """Save the queue's changes. With none, this still confirms that the term is current."""
-        writes = self.queue.take_writes()
-        operations = build_operations(writes)
-        async with self._guard_write():
-            if await self.store.transact([self._fence], operations) is None:
-                raise TermEndedError("another replica has become the leader")
-
-    async def finish_retrain(self, record: RetrainRecord, outcome: Outcome) -> None:
-        """Save an `outcome` that has no version, unless `record` is no longer active. It takes the queue's lock."""
-        async with self.lock_queue() as queue:
-            if self.is_active(record):
-                queue.finish(record.id, outcome, time.time())
-                await self.save_changes()
-
-    async def save_commit(self, commit: Commit, combine_seconds: float) -> None:
-        """Save a version, its round and its retrain's outcome in one transaction."""
-        started_at, now = time.monotonic(), time.time()
-        summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
-        record = self.queue.records[summary.retrain_id]
-        if commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
-            self.check_publication(record)
-        if commit.outcome is not None and not record.publish:
-            commit = replace(commit, outcome=convert_to_candidate(commit.outcome))
-        if commit.outcome is not None:
-            request = RequestIdentity(
-                record.request_id, record.content_digest, record.window_keys, record.change_digest
-            )
-            commit = replace(commit, outcome=replace(commit.outcome, request=request))
-        self.queue.add_round(summary, now)
-        if commit.outcome is not None:
-            self.queue.finish(summary.retrain_id, commit.outcome, now)
-        async with self._guard_write(UNAVAILABLE_ERRORS):
+        async def run_guarded(key: T) -> None:
             try:
-                await self.log.append_commit(
-                    commit, self._fence, self.queue.take_writes(), record.model, is_candidate=not record.publish
-                )
-            except (*UNAVAILABLE_ERRORS, TransactionTooLargeError):
-                raise
-            except Exception:
-                # The commit itself is invalid and would be in the next term too. Keep the term, to fail the retrain.
-                self.queue = await read_queue(self.store)
-                raise
-            self._report_round(summary, time.monotonic() - started_at)
+                await run(key)
+            except Exception as error:
+                self.end(str(error) or repr(error))
+
+        tasks: dict[T, asyncio.Task[None]] = {}
+        try:
+            while True:
+                changed = self.changes.get_next_change()
+                tasks = {key: task for key, task in tasks.items() if not task.done()}
+                tasks |= {key: start_task(run_guarded(key)) for key in list_keys() if key not in tasks}
+                await changed.wait()
+        finally:
+            for task in tasks.values():
+                task.cancel()
+
+    async def execute_command(self, command: commands.Command) -> ClusterState:
+        async with self.lock_writes():
+            await self.save_command(command)
+            return self.state
+
+    async def execute_plan(self, observations: Observations = _NO_OBSERVATIONS) -> None:
+        async with self.lock_writes():
+            if (state := apply_plan(self.state, observations, self.config, time.time())) is not self.state:
+                await self._save_state(state)
+
+    async def save_command(self, command: commands.Command) -> None:
+        """If `command` changes nothing, this still confirms that the term is current."""
+        await self._save_state(self._compute_state(command))
+
+    async def save_commit(self, retrain: Retrain, commit: Commit, combine_seconds: float) -> None:
+        """Save a version, its round and its attempt's outcome in one commit."""
+        started_at, coverage = time.monotonic(), commit.model.coverage
+        summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
+        overview = summarize_round(summary, time.time())
+        command = commands.CommitRound(retrain.id, retrain.attempt.number, overview, commit.outcome, coverage)
+        if commit.outcome is not None:
+            commit = replace(commit, outcome=decide_outcome(self.state, retrain.id, commit.outcome, coverage))
+        state, request = self._compute_state(command), retrain.request
+        writes = encode_changes(self.state, state)
+        write = self.log.append_commit(commit, self._fence, writes, request.model, is_candidate=not request.publish)
+        await self._guard_write(write, self.state, state)
+        self._report_round(summary, time.monotonic() - started_at)
 
     async def save_renewal(self, commit: Commit, model_name: str, combine_seconds: float) -> None:
-        """Save the round that renews the reference of the model's published retrain. The queue does not change."""
+        """Save the round that renews the reference of the model's published retrain. The state does not change."""
         started_at = time.monotonic()
-        async with self._guard_write(UNAVAILABLE_ERRORS):
-            await self.log.append_commit(commit, self._fence, model_name=model_name)
+        write = self.log.append_commit(commit, self._fence, model_name=model_name)
+        await self._guard_write(write, self.state, self.state)
         summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
         self._report_round(summary, time.monotonic() - started_at)
 
-    async def save_republication(self, source_version: int, source: RetrainRecord) -> Entry:
-        """Publish the model of `source_version` as the next version; `source` is its retrain."""
-        replaced = describe_published_model(self.log, source.model)
-
-        def get_writes(version: int) -> dict[str, bytes | None]:
-            self.queue.republish(source, version, time.time(), replaced.retrain_id if replaced else "")
-            return self.queue.take_writes()
-
-        async with self._guard_write():
-            entry = await self.log.republish_version(source_version, self._fence, writes=get_writes)
-        logger.info("model republished", extra={"version": entry.version, "source_version": source_version})
+    async def save_republication(self, command: commands.PublishVersion) -> Entry:
+        state = self._compute_state(command)
+        write = self.log.republish_version(command.named_version, self._fence, encode_changes(self.state, state))
+        entry = await self._guard_write(write, self.state, state)
+        logger.info("model republished", extra={"version": entry.version, "source_version": command.named_version})
         return entry
 
-    @asynccontextmanager
-    async def _guard_write(self, fatal_errors: tuple[type[Exception], ...] = (Exception,)) -> AsyncIterator[None]:
-        refusal = None
-        try:
-            try:
-                yield
-            except TransactionTooLargeError as error:
-                self.queue, refusal = await read_queue(self.store), error
-        except BaseException as error:
-            if isinstance(error, (asyncio.CancelledError, *fatal_errors)):
-                self.end(str(error) or repr(error))
-            raise
-        if refusal is not None:
-            raise ApiError(ErrorCode.TOO_LARGE, f"the change is too large to be stored: {refusal}") from refusal
-        for record in self.queue.take_finished():
-            self._report_finished(record)
+    async def save_deletion(self, command: commands.DeleteModel) -> None:
+        state = self._compute_state(command)
+        write = self.log.remove_model(command.model, self._fence, encode_changes(self.state, state))
+        await self._guard_write(write, self.state, state)
+
+    def _compute_state(self, command: commands.Command) -> ClusterState:
+        now = time.time()
+        return apply_plan(apply_command(self.state, command, self.config, now), _NO_OBSERVATIONS, self.config, now)
+
+    async def _save_state(self, state: ClusterState) -> None:
+        """An attempt starts while its start is saved. Its first commit follows that one under the lock."""
+        stored, self.state = self.state, state
         self.changes.notify_waiters()
+        await self._guard_write(self.log.save_documents(encode_changes(stored, state), self._fence), stored, state)
+
+    async def _guard_write(self, write: Awaitable[T], stored: ClusterState, state: ClusterState) -> T:
+        try:
+            result = await write
+        except BaseException as error:
+            # After any other error, nothing was saved, and the next term could not save it either.
+            if isinstance(error, (asyncio.CancelledError, *UNAVAILABLE_ERRORS)):
+                self.end(str(error) or repr(error))
+            state = stored
+            raise
+        finally:
+            self.state = state
+            self.changes.notify_waiters()
+        for retrain in stored.list_unfinished():
+            if (current := state.retrains.get(retrain.id)) and current.is_finished:
+                self._report_finished(current, retrain.attempt.number)
+        return result
 
     def _report_round(self, summary: RoundSummary, commit_seconds: float) -> None:
         self._metrics.record_round(summary, commit_seconds)
@@ -204,9 +200,13 @@ class LeaderTerm:
             "round saved", extra=fields | {"kind": summary.kind, "coverage": summary.coverage, "seconds": seconds}
         )
 
-    def _report_finished(self, record: RetrainRecord) -> None:
-        duration_seconds = max(0.0, time.time() - record.submitted_at)
-        self._metrics.record_outcome(Outcome(state=record.state, reason=record.reason), duration_seconds)
-        fields = {"retrain": record.id, "model": record.model, "snapshot": record.snapshot, "state": record.state}
-        fields["reason"] = record.reason
-        logger.info("retrain finished", extra=fields | {"version": record.version, "seconds": duration_seconds})
+    def _report_finished(self, retrain: Retrain, attempt_number: int) -> None:
+        request, attempt = retrain.request, retrain.attempt
+        fields = {"retrain": retrain.id, "model": request.model, "snapshot": request.snapshot.name}
+        if attempt.number != attempt_number:
+            logger.info("attempt discarded", extra=fields | {"attempt": attempt_number})
+            return
+        duration_seconds = max(0.0, time.time() - attempt.submitted_at)
+        self._metrics.record_outcome(Outcome(state=attempt.state, reason=attempt.reason), duration_seconds)
+        fields |= {"state": attempt.state, "reason": attempt.reason}
+        logger.info("retrain finished", extra=fields | {"version": attempt.version, "seconds": duration_seconds})

@@ -9,8 +9,8 @@ from aiohttp.typedefs import Handler, Middleware
 
 from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
 from detnewton.api_routes import ROUTES, Access, Route
+from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http import models, monitoring, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
@@ -54,6 +54,7 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
 _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
     models.promote_candidate,
+    models.reset_watermark,
     retrains.create_retrain,
     retrains.cancel_retrain,
     retrains.override_gate,

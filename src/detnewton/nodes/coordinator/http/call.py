@@ -9,9 +9,9 @@ from aiohttp import hdrs, web
 
 from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, RetrainRequest
 from detnewton.api_routes import Route
+from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.replica import Replica
 
 BODY_TIMEOUT_SECONDS = 30.0

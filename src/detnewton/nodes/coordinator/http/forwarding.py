@@ -9,7 +9,7 @@ from aiohttp import hdrs, web
 
 from detnewton.api import ErrorCode
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
-from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.security.http import describe_request_error

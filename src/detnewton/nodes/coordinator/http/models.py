@@ -4,9 +4,10 @@ from aiohttp import web
 
 from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, VersionList
 from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
+from detnewton.control.commands import ResetWatermark
+from detnewton.control.errors import ApiError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import describe_version, read_trained_entry
@@ -88,3 +89,10 @@ async def revert_model(call: Call, term: LeaderTerm) -> web.Response:
 
 async def promote_candidate(call: Call, term: LeaderTerm) -> web.Response:
     return create_model_response(await operations.promote_candidate(term, call.body.version, call.query.revision))
+
+
+async def reset_watermark(call: Call, term: LeaderTerm) -> web.Response:
+    await term.execute_command(ResetWatermark(call.query.model, revision=call.query.revision))
+    published = await term.log.read_channel(Channel.PUBLISHED, call.query.model)
+    assert published is not None
+    return create_model_response(published)

@@ -8,11 +8,11 @@ from aiohttp import web
 
 from detnewton.api import ErrorCode, WorkerList
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.errors import ApiError
+from detnewton.control.state import ClusterState
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.records import ControlState
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.status import (
     ClusterView,
@@ -33,7 +33,7 @@ async def get_status(call: Call) -> web.Response:
 async def forget_workers(call: Call, term: LeaderTerm) -> web.Response:
     workers = call.replica.leader.expected_workers
     assert workers is not None
-    forgotten = await workers.forget_workers(call.body, call.query.revision, term.queue.control.revision)
+    forgotten = await workers.forget_workers(call.body, call.query.revision)
     return create_json_response(WorkerList(forgotten))
 
 
@@ -54,7 +54,7 @@ async def get_live_state(call: Call) -> web.Response:
     return create_json_response(live)
 
 
-def _measure_model(config: DeploymentConfig, stored: StoredView, control: ControlState, name: str) -> ModelMetrics:
+def _measure_model(config: DeploymentConfig, stored: StoredView, control: ClusterState, name: str) -> ModelMetrics:
     published = stored.publications.get(name)
     return ModelMetrics(
         name=name,
@@ -68,9 +68,9 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Contro
 
 def _is_commit_delayed(replica: Replica, view: ClusterView) -> bool:
     """Return whether a failed write of this replica delays the current retrain. The replica may have resigned."""
-    if view.stored.current is None or not replica.leader.get_commit_problem():
+    if view.stored.control is None or view.stored.current is None or not replica.leader.get_commit_problem():
         return False
-    return describe_retrain(replica, view.stored.current, view.live).state == RetrainState.DELAYED
+    return describe_retrain(replica, view.stored.control, view.stored.current, view.live).state == RetrainState.DELAYED
 
 
 async def get_metrics(call: Call) -> web.Response:
@@ -81,10 +81,10 @@ async def get_metrics(call: Call) -> web.Response:
         for _ in range(replica.leader.hub.refusal_counts.pop(reason)):
             replica.metrics.record_rejection(reason)
     latest, published = stored.latest.get(DEFAULT_MODEL), stored.published.get(DEFAULT_MODEL)
-    control, publication = stored.control or ControlState(), stored.publications.get(DEFAULT_MODEL)
+    control, publication = stored.control or ClusterState(), stored.publications.get(DEFAULT_MODEL)
     is_ready = view.health.is_ready and stored.control is not None
     has_leader_workers = view.live is not None and view.live.workers is not None
-    rounds = stored.latest_record.rounds if stored.latest_record else []
+    rounds = stored.latest_retrain.attempt.rounds if stored.latest_retrain else []
     state = ReplicaReadings(
         is_leader=view.health.is_leader,
         is_ready=is_ready,
@@ -103,7 +103,7 @@ async def get_metrics(call: Call) -> web.Response:
         progress=view.live.progress if view.live and view.health.is_leader else None,
         has_yielded_retrain=stored.yielded is not None and view.health.is_leader,
         has_delayed_commit=_is_commit_delayed(replica, view),
-        retrain_age_seconds=max((time.time() - record.submitted_at for record in stored.oldest), default=None),
+        retrain_age_seconds=max((time.time() - item.attempt.submitted_at for item in stored.oldest), default=None),
         deadline_seconds=replica.config.timing.deadline_seconds,
         disk_free_bytes=disk.free,
         disk_size_bytes=disk.total,

@@ -9,27 +9,36 @@ from detnewton.api import (
     FINISHED_STATES,
     MAX_COLUMN_NAME_BYTES,
     MAX_WAIT_SECONDS,
+    ErrorCode,
     RetrainCreated,
     RetrainList,
     RetrainRequest,
 )
 from detnewton.api_routes import RetrainQuery
 from detnewton.concurrency.tasks import wait_for_event
+from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
+from detnewton.control.documents import encode_document
+from detnewton.control.errors import ApiError
+from detnewton.control.order import resolve_snapshot
+from detnewton.control.schedule import get_priority
+from detnewton.control.state import TrainingRequest
 from detnewton.data.names import SUCCESS_MARKER, validate_name
 from detnewton.errors import InputError
-from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
-from detnewton.nodes.coordinator.identity import reserve_configured_labels
-from detnewton.nodes.coordinator.records import RetrainInput
-from detnewton.nodes.coordinator.schedule import describe_schedule
-from detnewton.nodes.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
-from detnewton.nodes.coordinator.stored_state import read_control
+from detnewton.nodes.coordinator.status import (
+    describe_retrain,
+    describe_schedule,
+    read_recent_retrains,
+    read_retrain_status,
+)
 from detnewton.nodes.coordinator.term import LeaderTerm
 
 PROGRESS_POLL_SECONDS = 0.5
 """A long poll wakes at once for a stored change. The leader's live reason is checked at this interval."""
+MAX_REQUEST_BYTES = 1_000_000
 MAX_ROW_COUNT = 2**53
 
 
@@ -39,22 +48,30 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     _validate_manifest(body.manifest or [])
     _validate_column_names(body)
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
-    spec = RetrainSpec(
-        snapshot=body.snapshot, manifest=body.manifest or [], settings=settings, model=body.model, publish=body.publish
-    )
-    config = call.replica.config
-    schedules = config.get_schedule(body.model), term.queue.control.get_schedule(body.model).override
-    retrain = RetrainInput(
-        spec=spec,
-        schedule_markers=sorted({item.marker for item in schedules if item} - {"", SUCCESS_MARKER}),
+    model = term.state.get_model(body.model)
+    schedules = [item for item in (model.schedule.override, term.config.get_schedule(body.model)) if item]
+    patterns = (schedule.snapshot_pattern for schedule in schedules)
+    snapshot, pattern = resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, body.logical_time)
+    request = TrainingRequest(
+        snapshot=snapshot,
+        settings=settings,
+        model=body.model,
+        publish=body.publish,
+        pattern=pattern,
+        priority=get_priority(body.model, body.publish),
+        manifest=sorted(body.manifest or [], key=lambda entry: entry.shard),
         initial_model=body.initial_model,
-        allows_older=body.allow_older,
-        allows_label_change=body.allow_label_change,
-        revision=call.query.revision,
-        option_names=[name for name in TrainingSettings.__struct_fields__ if name in call.given_names],
+        markers=("", *sorted({schedule.marker for schedule in schedules} - {"", SUCCESS_MARKER})),
+        option_names=tuple(name for name in TrainingSettings.__struct_fields__ if name in call.given_names),
     )
-    retrain_id = await operations.submit_retrain(term, config.snapshots, reserve_configured_labels(config, retrain))
-    return create_json_response(RetrainCreated(retrain_id))
+    if (byte_count := len(encode_document(request))) > MAX_REQUEST_BYTES:
+        raise ApiError(
+            ErrorCode.TOO_LARGE,
+            f"the manifest, the settings and the initial model compress to {byte_count} bytes; "
+            f"the limit is {MAX_REQUEST_BYTES}",
+        )
+    command = SubmitRetrain(request, "", body.allow_older, body.allow_label_change, revision=call.query.revision)
+    return create_json_response(RetrainCreated(await operations.submit_retrain(term, command)))
 
 
 def _validate_column_names(settings: TrainingSettings) -> None:
@@ -80,7 +97,7 @@ async def get_retrain(call: Call) -> web.Response:
     query: RetrainQuery = call.query
     deadline = time.monotonic() + min(query.wait, MAX_WAIT_SECONDS)
     while True:
-        changed = call.replica.state_changes.get_next_change()
+        changed = call.replica.require_log().changes.get_next_change()
         status = await read_retrain_status(call.replica, call.get_retrain_id())
         is_awaited = status.state in FINISHED_STATES or query.after not in (None, status.cursor)
         if is_awaited or time.monotonic() >= deadline or call.request.transport is None:
@@ -95,8 +112,8 @@ async def list_retrains(call: Call) -> web.Response:
 
 
 async def cancel_retrain(call: Call, term: LeaderTerm) -> web.Response:
-    record = await operations.cancel_retrain(term, call.get_retrain_id(), call.query.revision)
-    return create_json_response(describe_retrain(call.replica, record, None))
+    retrain = await operations.cancel_retrain(term, call.get_retrain_id(), call.query.revision)
+    return create_json_response(describe_retrain(call.replica, term.state, retrain, None))
 
 
 async def override_gate(call: Call, term: LeaderTerm) -> web.Response:
@@ -108,10 +125,7 @@ async def get_schedule(call: Call) -> web.Response:
 
 
 async def _create_schedule_response(call: Call, model_name: str) -> web.Response:
-    call.replica.require_log()
-    control = await read_control(call.replica.consensus.store)
-    configured = call.replica.config.get_schedule(model_name)
-    return create_json_response(describe_schedule(configured, control.get_schedule(model_name), time.time()))
+    return create_json_response(describe_schedule(call.replica.config, await call.replica.read_state(), model_name))
 
 
 async def set_schedule(call: Call, term: LeaderTerm) -> web.Response:
@@ -119,16 +133,16 @@ async def set_schedule(call: Call, term: LeaderTerm) -> web.Response:
         call.replica.config.snapshots.validate_schedule(call.body)
     except ValueError as error:
         raise InputError(str(error)) from error
-    await operations.set_schedule(term, call.replica.config, call.query.model, call.body, call.query.revision)
+    await term.execute_command(SetSchedule(call.query.model, call.body, revision=call.query.revision))
     return await get_schedule(call)
 
 
 async def reset_schedule(call: Call, term: LeaderTerm) -> web.Response:
-    await operations.set_schedule(term, call.replica.config, call.query.model, None, call.query.revision)
+    await term.execute_command(SetSchedule(call.query.model, None, revision=call.query.revision))
     return await get_schedule(call)
 
 
 async def preload_snapshot(call: Call, term: LeaderTerm) -> web.Response:
     validate_name("snapshot", call.body.snapshot)
-    await operations.preload_snapshot(term, call.body.snapshot, call.query.revision)
+    await term.execute_command(PreloadSnapshot(call.body.snapshot, revision=call.query.revision))
     return await _create_schedule_response(call, DEFAULT_MODEL)

@@ -1,0 +1,147 @@
+"""Lists the window of a request without blocking the event loop, and identifies its files."""
+
+import asyncio
+import os
+import time
+from collections.abc import Mapping
+from functools import partial
+
+from msgspec.structs import replace
+
+from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.config.deployment import DeploymentConfig, reserve_columns
+from detnewton.control.snapshots import find_verdict
+from detnewton.control.state import Attempt, ClusterState, FileSet, ModelRecord, Retrain, TrainingRequest
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.stores import resolve_uri
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import RetrainSpec
+from detnewton.nodes.coordinator.listing_durations import ListingDurations
+from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError
+from detnewton.nodes.coordinator.window import CatalogCache, WindowListing, list_window, select_snapshot_ages
+from detnewton.verdicts.ledger import Verdict, compute_snapshot_key
+
+MAX_CAUSE_LENGTH = 500
+REUSE_SECONDS = 1.0
+"""An attempt that starts reuses a listing that is younger than this."""
+SLOW_LISTING_SECONDS = 5.0
+"""A listing that takes longer delays its retrain, which then yields to a queued one."""
+LISTING_TIMEOUT_SECONDS = 120.0
+"""A listing that takes longer is abandoned. `ListingDurations` extends both limits for a large window."""
+
+
+def build_spec(request: TrainingRequest) -> RetrainSpec:
+    return RetrainSpec(
+        snapshot=request.snapshot.name,
+        manifest=request.manifest,
+        settings=request.settings,
+        model=request.model,
+        publish=request.publish,
+        snapshot_pattern=request.pattern,
+        logical_time=request.snapshot.time.value if request.snapshot.time else None,
+    )
+
+
+def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
+    settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
+    ages = select_snapshot_ages(listing.ages, settings.half_life)
+    return replace(build_spec(retrain.request), settings=settings, snapshot_ages=ages)
+
+
+def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {}) -> FileSet:
+    """Return the files of `listing`, without the older snapshots in `verdicts`."""
+    settings, newest = listing.spec.settings, listing.snapshots[0]
+    catalogs = {age: item.catalog for age, item in zip(listing.ages, listing.snapshots, strict=True)}
+    catalogs = {age: catalog for age, catalog in catalogs.items() if catalog.snapshot not in verdicts}
+    contents = [(catalog.digest, sorted(catalog.change_digests.items())) for catalog in catalogs.values()]
+    causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
+    return FileSet(
+        snapshot_key=compute_snapshot_key(newest.catalog, settings),
+        digest=compute_digest(encode_value((contents, select_snapshot_ages(list(catalogs), settings.half_life))))[:32],
+        file_count=len(newest.files.entries),
+        window_keys={
+            name: compute_snapshot_key(snapshot.catalog, settings)
+            for name, snapshot in listing.reusable_snapshots.items()
+            if snapshot is not newest
+        },
+        skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
+    )
+
+
+class WindowLister:
+    """One leader term's listings."""
+
+    def __init__(self, config: DeploymentConfig) -> None:
+        self.durations = ListingDurations()
+        self._config = config
+        self._catalogs = CatalogCache()
+        self._last_listing: tuple[TrainingRequest, Mapping[str, Verdict], WindowListing] | None = None
+
+    def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
+        if self._last_listing is None or self._last_listing[:2] != (retrain.request, retrain.attempt.verdicts):
+            return None
+        listing = self._last_listing[2]
+        return listing if time.monotonic() - listing.finished_at < REUSE_SECONDS else None
+
+    async def list_files(
+        self, state: ClusterState, request: TrainingRequest, attempt: Attempt | None = None, *, trusts_cache: bool
+    ) -> WindowListing:
+        """Return the current window, or raise `DataUnavailableError` or `InputError`.
+
+        The verdicts of `attempt` apply while its newest snapshot is unchanged.
+        """
+        verdicts = attempt.verdicts if attempt else {}
+        errors = []
+        for marker in request.markers:
+            try:
+                listing = await self._list_window(state, request, verdicts, marker, trusts_cache)
+                break
+            except IncompleteSnapshotError as error:
+                errors.append(error)
+        else:
+            raise errors[0]
+        key = compute_snapshot_key(listing.snapshots[0].catalog, request.settings)
+        if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
+            return await self.list_files(state, request, trusts_cache=trusts_cache)
+        self._last_listing = request, verdicts, listing
+        return listing
+
+    async def _list_window(
+        self,
+        state: ClusterState,
+        request: TrainingRequest,
+        verdicts: Mapping[str, Verdict],
+        marker: str,
+        trusts_cache: bool,
+    ) -> WindowListing:
+        config, spec = self._config.snapshots, build_spec(request)
+        model = ModelRecord() if config.independent_windows else state.get_model(request.model)
+        overrides = (item.schedule.override for item in state.models.values())
+        markers = self._config.list_markers() | {override.marker for override in overrides if override}
+        judge, cached = (
+            partial(find_verdict, model, verdicts, spec.settings),
+            self._catalogs.get_snapshots(spec, marker),
+        )
+        list_files = partial(list_window, config, spec, marker, judge, cached, trusts_cache, markers)
+        timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                try:
+                    listing = await run_in_daemon_thread(self.durations.measure_listing, spec, trusts_cache, list_files)
+                except IncompleteSnapshotError as error:
+                    if path := await run_in_daemon_thread(_find_absent_root, config):
+                        raise type(error)(f"the data root {path} does not exist on the leading replica") from error
+                    raise
+        except TimeoutError:
+            raise DataUnavailableError(f"its listing has not returned within {timeout_seconds:.0f} s") from None
+        self._catalogs.add_listing(listing, marker)
+        return listing
+
+
+def _find_absent_root(config: SnapshotSettings) -> str | None:
+    """Return the path of a local root that is not a directory."""
+    for store, path in map(resolve_uri, filter(None, [config.root, *config.site_roots.values()])):
+        if store.is_local and not os.path.isdir(path):
+            return path
+    return None
