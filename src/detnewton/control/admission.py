@@ -69,12 +69,11 @@ def describe_later_request(model: ModelRecord, retrain: Retrain) -> str | None:
 
 def describe_refusal(model: ModelRecord, retrain: Retrain) -> str | None:
     """Return why the publishing `retrain` may not replace the model in service."""
-    request, label = retrain.request, get_served_label(model)
-    rollback = None if retrain.allows_older else describe_rollback(model, request.snapshot)
-    change = (
-        None if retrain.allows_label_change else describe_label_change(request.model, request.settings.label, label)
-    )
-    return rollback or change or describe_later_request(model, retrain)
+    request = retrain.request
+    refusal = None if retrain.allows_older else describe_rollback(model, request.snapshot)
+    if not retrain.allows_label_change:
+        refusal = refusal or describe_label_change(request.model, request.settings.label, get_served_label(model))
+    return refusal or describe_later_request(model, retrain)
 
 
 def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:

@@ -1,0 +1,151 @@
+"""Enumerates every sequence of a scenario's actions up to its depth. `python -m tests.control.search N` adds N steps."""
+
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from operator import methodcaller as call
+from typing import NamedTuple
+
+from detnewton.formats.reports import RetrainState
+from tests.control.world import InvariantError, World
+
+FINISH = call("finish")
+FIRST_HOUR = [call("submit", "hour-1"), FINISH]
+TWO_HOURS = [*FIRST_HOUR, call("submit", "hour-2"), FINISH]
+BOTH_TIMINGS = [{}, {"is_delayed": True}]
+
+
+class Scenario(NamedTuple):
+    prefix: list
+    actions: list
+    """Beside these, any write that has been sent can be delivered again at any step."""
+    depth: int
+
+
+SCENARIOS = {
+    "reverts": Scenario(
+        TWO_HOURS,
+        [
+            *(call("republish", 0, **timing) for timing in BOTH_TIMINGS),
+            *(call("submit", "hour-2", allows_older=True, **timing) for timing in BOTH_TIMINGS),
+            *(call("submit", "hour-2", has_revision=has_revision) for has_revision in (True, False)),
+            call("submit", "hour-1", allows_older=True),
+            call("write_files", "hour-2"),
+            FINISH,
+        ],
+        5,
+    ),
+    "cancellations": Scenario(
+        [],
+        [
+            *(call("submit", "hour-3", **options) for options in [*BOTH_TIMINGS, {"has_revision": False}]),
+            *(call("cancel", **options) for options in [*BOTH_TIMINGS, {"has_revision": False}]),
+            call("write_files", "hour-3"),
+            call("finish", RetrainState.FAILED),
+        ],
+        5,
+    ),
+    "order": Scenario(
+        [],
+        [
+            *(call("submit", f"hour-{hour}") for hour in (1, 2, 3)),
+            *(call("submit", "hour-2", l2=1.0, **timing) for timing in BOTH_TIMINGS),
+            call("write_files", "hour-3"),
+            FINISH,
+        ],
+        5,
+    ),
+    "overrides": Scenario(
+        FIRST_HOUR,
+        [
+            call("submit", "hour-2"),
+            call("submit", "hour-2", publish=False),
+            *(call("republish", -1, **timing) for timing in BOTH_TIMINGS),
+            call("write_files", "hour-2"),
+            call("finish", RetrainState.REJECTED),
+            FINISH,
+        ],
+        5,
+    ),
+    "labels": Scenario(
+        FIRST_HOUR,
+        [
+            *(call("submit", "hour-2", label="other", allows_label_change=allows) for allows in (True, False)),
+            call("submit", "hour-2"),
+            call("republish", 0),
+            FINISH,
+        ],
+        5,
+    ),
+    "follow-ups": Scenario(
+        [*FIRST_HOUR, call("submit", "hour-2"), call("finish", coverage=0.95)],
+        [
+            call("return_data"),
+            call("submit", "hour-2"),
+            call("republish", 0),
+            call("cancel"),
+            call("write_files", "hour-2"),
+            call("finish", coverage=0.92),
+            FINISH,
+        ],
+        5,
+    ),
+    "schedules": Scenario(
+        [*FIRST_HOUR, call("set_schedule", True), call("run_schedule")],
+        [
+            *(call("set_schedule", enabled) for enabled in (True, False)),
+            *(call("run_schedule", advances) for advances in (True, False)),
+            call("write_files", "hour-3"),
+            call("republish", 0),
+            call("cancel"),
+            FINISH,
+        ],
+        4,
+    ),
+    "restores": Scenario(
+        [*TWO_HOURS, call("take_backup")],
+        [
+            call("republish", 0),
+            call("submit", "hour-2"),
+            call("submit", "hour-2", allows_older=True),
+            call("write_files", "hour-2"),
+            call("take_backup"),
+            call("restore_backup"),
+            FINISH,
+        ],
+        4,
+    ),
+}
+
+
+def search_scenario(name, extra_depth=0):
+    """Return the number of sequences. A failover follows each step. Raise `InvariantError` with the first that fails."""
+    scenario, world = SCENARIOS[name], World()
+    for action in scenario.prefix:
+        assert action(world)
+
+    def count_sequences(world, sequence, depth):
+        sequence_count = 0
+        for action in (*scenario.actions, *(call("deliver", index) for index in range(len(world.network)))):
+            successor = world.copy()
+            try:
+                is_applied = action(successor)
+                if successor.state is not world.state:
+                    successor.check_queue()
+                    successor.copy().fail_over()
+            except InvariantError as error:
+                raise InvariantError(error.args[0], [*sequence, action]) from error
+            is_delivery = action not in scenario.actions
+            has_effect = successor.state is not world.state if is_delivery else is_applied
+            sequence_count += 1
+            if depth > 1 and (has_effect or successor.network is not world.network):
+                sequence_count += count_sequences(successor, [*sequence, action], depth - 1)
+        return sequence_count
+
+    return count_sequences(world, [], scenario.depth + extra_depth)
+
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor() as executor:
+        counts = executor.map(search_scenario, SCENARIOS, [int(sys.argv[1])] * len(SCENARIOS))
+        for name, count in zip(SCENARIOS, counts, strict=True):
+            print(f"{name}: {count} sequences")
