@@ -92,11 +92,8 @@ def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
 
 def _end_preload(draft: StateDraft, retrain: Retrain) -> None:
     request, name = retrain.request, draft.state.preloaded_snapshot
-    if (
-        name
-        and request.model == DEFAULT_MODEL
-        and not parse_snapshot(request.pattern, name).is_newer_than(request.snapshot)
-    ):
+    is_ahead = name and parse_snapshot(request.pattern, name).is_newer_than(request.snapshot)
+    if request.model == DEFAULT_MODEL and not is_ahead:
         draft.update_cluster(preloaded_snapshot=None)
 
 
@@ -151,10 +148,8 @@ def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, cover
         if refusal := describe_refusal(model, retrain):
             raise ApiError(ErrorCode.CONFLICT, refusal)
         served = model.publication
-        is_repetition = (
-            served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
-        )
-        if served and is_repetition and coverage < served.coverage:
+        is_repeat = served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
+        if served and is_repeat and coverage < served.coverage:
             raise LowerCoverageError(
                 ErrorCode.CONFLICT,
                 f"its coverage of {coverage:.4g} is below the {served.coverage:.4g} of version {served.version}, which "

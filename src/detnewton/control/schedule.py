@@ -73,6 +73,14 @@ def name_due_snapshot(settings: ScheduleSettings, due_time: float) -> SnapshotId
     return SnapshotId(name, parse_snapshot(pattern, name).time or LogicalTime("", unix_time))
 
 
+def get_followed_pattern(state: ClusterState, settings: ScheduleSettings, model_name: str) -> str:
+    """Return the pattern of the series in which to discover snapshots. It is empty until the model has one."""
+    model = state.get_model(model_name)
+    retrains = state.retrains.get(model.schedule.last_retrain_id or ""), *state.list_publishing(model_name)
+    patterns = settings.snapshot_pattern, model.pattern, *(item.request.pattern for item in retrains if item)
+    return next(filter(None, patterns), "")
+
+
 def find_unfired_time(state: ClusterState, settings: ScheduleSettings, model_name: str, now: float) -> float | None:
     """A due time that discovered no snapshot can still fire during the next interval."""
     fired_times, due_time = state.get_model(model_name).schedule.fired_due_times, compute_due_time(settings, now)

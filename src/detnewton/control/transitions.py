@@ -5,6 +5,7 @@ from typing import Any
 
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import attempts, commands, lifecycle, publication, requests, schedule, workers
+from detnewton.control.commands import AttemptCommand, ClientCommand, Command
 from detnewton.control.draft import StateDraft
 from detnewton.control.outcomes import expire_retrains
 from detnewton.control.state import ClusterState
@@ -35,14 +36,12 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
 }
 
 
-def apply_command(state: ClusterState, command: commands.Command, config: DeploymentConfig, now: float) -> ClusterState:
+def apply_command(state: ClusterState, command: Command, config: DeploymentConfig, now: float) -> ClusterState:
     """Return the state after `command` at the Unix time `now`, or raise `ApiError`. `state` itself never changes."""
-    if isinstance(command, commands.AttemptCommand) and not state.find_attempt(
-        command.retrain_id, command.attempt_number
-    ):
+    if isinstance(command, AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
         return state
     draft = StateDraft(state, config, now)
-    revision = command.revision if isinstance(command, commands.ClientCommand) else None
+    revision = command.revision if isinstance(command, ClientCommand) else None
     if revision is not None and revision < state.minimum_revision:
         draft.require_revision(revision, state.minimum_revision, "the cluster has been restored, or a model deleted")
     _TRANSITIONS[type(command)](draft, command)

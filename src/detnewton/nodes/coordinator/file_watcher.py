@@ -25,6 +25,8 @@ from detnewton.nodes.coordinator.window import WindowListing
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits."""
+SCHEMA_TIMEOUT_SECONDS = 2.0
+"""After this time, the leader leaves reading the feature names to the workers."""
 
 
 class FileWatcher:

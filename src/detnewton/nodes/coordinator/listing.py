@@ -119,10 +119,8 @@ class WindowLister:
         model = ModelRecord() if config.independent_windows else state.get_model(request.model)
         overrides = (item.schedule.override for item in state.models.values())
         markers = self._config.list_markers() | {override.marker for override in overrides if override}
-        judge, cached = (
-            partial(find_verdict, model, verdicts, spec.settings),
-            self._catalogs.get_snapshots(spec, marker),
-        )
+        judge = partial(find_verdict, model, verdicts, spec.settings)
+        cached = self._catalogs.get_snapshots(spec, marker)
         list_files = partial(list_window, config, spec, marker, judge, cached, trusts_cache, markers)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         try:

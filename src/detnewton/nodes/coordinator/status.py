@@ -19,6 +19,7 @@ from detnewton.api import (
     ReplicaStatus,
     RetrainStatus,
     RoundOverview,
+    ScheduleStatus,
     SiteStatus,
     SlowestWorker,
     VersionOverview,
@@ -87,11 +88,8 @@ def describe_retrain(
 
 
 def describe_schedule(config: DeploymentConfig, control: ClusterState, model_name: str) -> ScheduleStatus:
-    settings, state, now = (
-        get_settings(control, config, model_name),
-        control.get_model(model_name).schedule,
-        time.time(),
-    )
+    settings, state = get_settings(control, config, model_name), control.get_model(model_name).schedule
+    now = time.time()
     has_fired = compute_due_time(settings, now) in state.fired_due_times
     return ScheduleStatus(
         settings=settings,
