@@ -4,10 +4,8 @@ The scripts `write_release_*.py` describe the archives.
 """
 
 import contextlib
-import errno
 import json
 import re
-import socket
 from itertools import product
 from pathlib import Path
 
@@ -20,15 +18,21 @@ from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.formats.codec import read_format_version
 from detnewton.storage.archive.offline import iterate_chain, open_indexes, read_blob
-from tests.support.commands import run_command
 from tests.support.deployment import run_node
-from tests.support.http import send_request
-from tests.support.reference import Dataset, compute_gap, compute_model_gap, read_dataset
-from tests.support.waiting import wait_until
+from tests.support.reference import Dataset, compute_gap, read_dataset
+from tests.upgrade.stored_clusters import (
+    assert_contains,
+    assert_is_optimal,
+    audit_directory,
+    fetch_json,
+    read_options,
+    read_responses,
+    reserve_ports,
+    restore_backup,
+    run_checked,
+)
 
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
-# The stored records and the unfinished retrain are older than the default retention and deadline.
-CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]
 FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3, "release_0_4": 4}
 RETRAIN_KEYS = ("id", "snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
 
@@ -37,66 +41,12 @@ since_release_0_2 = pytest.mark.parametrize("release", ["release_0_2", "release_
 since_release_0_3 = pytest.mark.parametrize("release", ["release_0_3", "release_0_4"])
 
 
-def run_checked(*arguments):
-    result = run_command(*arguments)
-    assert result.returncode == 0, result.stderr
-    return result.stdout
-
-
-def audit_directory(directory):
-    return json.loads(run_checked("audit", "--state-directory", directory, "--json"))
-
-
-def restore_backup(directory, state_directory):
-    target = ["--data-directory", state_directory / "replicas/replica-0"]
-    run_checked("restore", directory / "backup", *target, "--minimum-version", 100)
-
-
-def read_responses(directory):
-    """Return what the release answered, by path, just before its cluster stopped."""
-    return json.loads((directory / "responses.json").read_text())
-
-
-def read_options(directory):
-    """Return the options of `cluster up`. Since 0.2.0, the state with one replica and its backup are a pool's."""
-    path = directory / "options.json"
-    return CLUSTER_OPTIONS + (json.loads(path.read_text()) if path.exists() else [])
-
-
-def fetch_json(cluster, path):
-    def fetch_body():
-        status, _, body = send_request(cluster.urls[0] + path, cluster.reader_token)
-        assert status in (200, 503), (path, status, body)
-        return status == 200 and body
-
-    return json.loads(wait_until(fetch_body))
-
-
-def assert_contains(actual, expected, path):
-    """Compare JSON values. Objects in `actual` may have gained keys."""
-    if isinstance(expected, dict):
-        for key, value in expected.items():
-            assert key in actual, f"{path} lacks {key!r}"
-            assert_contains(actual[key], value, f"{path}.{key}")
-    elif isinstance(expected, list):
-        assert len(actual) == len(expected), path
-        for index, values in enumerate(zip(actual, expected, strict=True)):
-            assert_contains(*values, f"{path}[{index}]")
-    else:
-        assert actual == expected, path
-
-
 def assert_versions_are_served(cluster, responses):
     for path in filter(re.compile(r"/v1/(models|rounds)/\d+").fullmatch, responses):
         assert_contains(fetch_json(cluster, path), responses[path], path)
     version_count = responses["/v1/models/latest"]["version"]
     listing = fetch_json(cluster, f"/v1/models?limit=100&before={version_count + 1}")
     assert_contains(listing, responses["/v1/models?limit=100"], "the version list")
-
-
-def assert_is_optimal(model, data_directory, snapshot):
-    assert (model.snapshot, model.converged, model.missing_shards) == (snapshot, True, [])
-    assert compute_model_gap(model, sorted((data_directory / snapshot).glob("*.parquet"))) <= 1e-8
 
 
 @for_each_release
@@ -123,26 +73,10 @@ def test_audit_replays_every_curvature(extract_fixture):
 
 @pytest.fixture(params=[1, 3])
 def stored_cluster(request, release, extract_fixture):
-    """Yield a replica count and the directory of such a cluster, whose ports no other test uses meanwhile."""
+    """Yield a replica count and the directory of such a cluster."""
     directory = extract_fixture(f"replicas-{request.param}")
-    with PortReservations() as ports, socket.socket(socket.AF_UNIX) as lock:
-        if request.param == 1:
-            path = directory / "state/local-cluster.toml"
-            path.write_text(re.sub(rf"{HOST}:\d+", lambda _: f"{HOST}:{ports.reserve_free_port()}", path.read_text()))
-        else:
-            # etcd stores its peer URLs, so these ports are fixed. An abstract socket's name has the scope of a port.
-            wait_until(lambda: bind_socket(lock, f"\0detnewton-{release}"), timeout_seconds=180)
+    with reserve_ports(directory / "state", request.param, release):
         yield request.param, directory
-
-
-def bind_socket(unbound_socket, address):
-    """Return whether `address` was free."""
-    try:
-        unbound_socket.bind(address)
-    except OSError as error:
-        assert error.errno == errno.EADDRINUSE
-        return False
-    return True
 
 
 @for_each_release
