@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from detnewton.client import RequestError
+from detnewton.errors import DetnewtonError
 from tests.upgrade.stored_clusters import assert_is_optimal, audit_directory, fetch_json, read_responses
 
 RELEASES = ["decisions_0_1", "decisions_0_2", "decisions_0_3", "decisions_0_4"]
@@ -25,7 +25,7 @@ def assert_request_changes_nothing(cluster, model_name, snapshot):
     expected = fetch_published(cluster, model_name)
     try:
         cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot, model=model_name), timeout_seconds=120)
-    except RequestError as error:
+    except DetnewtonError as error:
         assert "--allow-older" in str(error)
     assert fetch_published(cluster, model_name) == expected
 
@@ -58,7 +58,7 @@ def test_decisions_and_queue_survive_the_upgrade(release, name, extract_fixture,
 
     for model_name, snapshot in [("default", "hour-2"), *(REPLACED_REQUESTS if has_named_models else ())]:
         assert_request_changes_nothing(cluster, model_name, snapshot)
-        with pytest.raises(RequestError, match="--allow-older"):
+        with pytest.raises(DetnewtonError, match="--allow-older"):
             client.submit_retrain(snapshot, model=model_name, l2=0.003)
     assert client.get_model().coefficients == responses["/v1/models/published"]["coefficients"]
     assert client.get_schedule().settings.enabled is not has_pause

@@ -9,7 +9,8 @@ import shutil
 
 import pytest
 
-from detnewton.client import Client, RequestError
+from detnewton.client import Client
+from detnewton.errors import DetnewtonError
 from tests.upgrade.stored_clusters import run_checked
 
 SALES_MODEL = '--set=models.sales={training={label="sale"}}'
@@ -40,7 +41,7 @@ def rewrite_manifest(snapshot_directory):
 def assert_request_keeps_the_revert(client, snapshot, **settings):
     try:
         client.wait_for_retrain(client.submit_retrain(snapshot, **settings), timeout_seconds=120)
-    except RequestError as error:
+    except DetnewtonError as error:
         assert "--allow-older" in str(error)
     assert client.get_model().snapshot == "hour-1"
     assert client.get_model("latest").version == client.get_model().version
@@ -105,7 +106,7 @@ def test_every_correction_of_a_reverted_snapshot_needs_allow_older(
     for version in (reverted_version, client.get_retrain(read_ids(directory)["reverted"]).version):
         for settings in ({}, {"reserved_columns": ["sale", "view"]}, {"exclude": ["sale"]}):
             client.revert_model(version)
-            with pytest.raises(RequestError, match=r"operator's last revert.*--allow-older") as refusal:
+            with pytest.raises(DetnewtonError, match=r"operator's last revert.*--allow-older") as refusal:
                 client.submit_retrain("hour-2", window=2, **settings)
             assert "has been replaced" not in str(refusal.value)
             retrain_id = client.submit_retrain("hour-2", window=2, allow_older=True, **settings)

@@ -8,7 +8,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
 
-_REVISIONS_PER_SECOND = 1000
+REVISIONS_PER_SECOND = 1000
 """It exceeds the rate of commits, so the revisions after a restore are above those that the backup has missed."""
 
 
@@ -25,7 +25,7 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
 
 
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
-    revision = max(draft.state.revision + 1, int(draft.now * _REVISIONS_PER_SECOND))
+    revision = max(draft.state.revision + 1, int(draft.now * REVISIONS_PER_SECOND))
     draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication

@@ -32,7 +32,7 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
     if is_rollback or changes_label:
         draft.update_model(request.model, decision_revision=max(model.decision_revision, retrain.request_revision))
     _replace_publication(draft, request.model, publication, request.settings.label, request.pattern)
-    _end_refused_retrains(draft, request.model)
+    end_refused_retrains(draft, request.model)
 
 
 def publish_version(draft: StateDraft, command: PublishVersion) -> None:
@@ -199,10 +199,10 @@ def _record_decision(draft: StateDraft, model_name: str) -> None:
         service_revision=revision,
         decision_revision=revision,
     )
-    _end_refused_retrains(draft, model_name)
+    end_refused_retrains(draft, model_name)
 
 
-def _end_refused_retrains(draft: StateDraft, model_name: str) -> None:
+def end_refused_retrains(draft: StateDraft, model_name: str) -> None:
     """Keep the invariant that every unfinished retrain may publish."""
     model = draft.state.get_model(model_name)
     assert model.publication is not None

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.draft import MAX_SNAPSHOT_COUNT, StateDraft
+from detnewton.control.lifecycle import REVISIONS_PER_SECOND
 from detnewton.control.publication import end_refused_retrains
 from detnewton.control.state import (
     ClusterState,
@@ -44,8 +45,10 @@ logger = logging.getLogger(__name__)
 async def import_state(store: StoreReader, log: VersionLog, config: DeploymentConfig) -> ClusterState:
     """Return the state, without a `cluster_id`. It writes nothing, so any later leader can repeat it."""
     head = await log.confirm_head()
-    legacy = await read_legacy_state(store, await log.read_legacy_schedules())
-    revisions, aliases = count(legacy.revision + 1), _flatten_aliases(legacy.aliases)
+    legacy = await read_legacy_state(store, log.read_legacy_schedules())
+    # A backup lacks the revision, and clients may know of any that was issued before now.
+    minimum_revision = int(time.time() * REVISIONS_PER_SECOND) if head and not legacy.has_store_keys else 0
+    revisions, aliases = count(max(legacy.revision, minimum_revision) + 1), _flatten_aliases(legacy.aliases)
     models: dict[str, ModelRecord] = {}
     retrains: dict[str, Retrain] = {}
     names = {*legacy.models, *legacy.schedules, *(record.model for record in legacy.retrains)}
@@ -69,6 +72,7 @@ async def import_state(store: StoreReader, log: VersionLog, config: DeploymentCo
     default_schedule = legacy.schedules.get(DEFAULT_MODEL, LegacySchedule())
     state = ClusterState(
         revision=next(revisions) - 1,
+        minimum_revision=minimum_revision,
         preloaded_snapshot=default_schedule.preloaded_snapshot,
         preload_revision=default_schedule.preload_revision,
         models=models,

@@ -168,6 +168,8 @@ class _ArchivedControl(msgspec.Struct, frozen=True):
 
 
 class LegacyState(NamedTuple):
+    has_store_keys: bool
+    """False in a new or a restored cluster."""
     revision: int
     models: dict[str, LegacyModel]
     schedules: dict[str, LegacySchedule]
@@ -203,6 +205,7 @@ async def read_legacy_state(store: StoreReader, archived_json: bytes | None) -> 
     alias_lists = _decode_values(values, "aliases/", list[tuple[str, str]]).values()
     aliases = {alias: target for pairs in alias_lists for alias, target in pairs if alias not in records}
     return LegacyState(
+        has_store_keys=stored_control is not None,
         revision=max([revision, *(record.cancelled_revision for record in records.values())]),
         models=models,
         schedules={name: schedule for name, schedule in schedules.items() if schedule != LegacySchedule()},

@@ -38,19 +38,23 @@ def _convert_settings(fields: dict[str, object]) -> ScheduleSettings:
         return ScheduleSettings(enabled=False)
 
 
+def _convert_cycle(cycle: LegacyNameCycle) -> ScheduleSettings:
+    fields = {"snapshot_pattern": cycle.pattern, "interval_seconds": cycle.interval_seconds}
+    return _convert_settings(fields | {"offset_seconds": cycle.named_at % cycle.interval_seconds})
+
+
 class SnapshotResolver:
     """Resolves one model's names as a request does, except that a name that recurs gets the time of its schedule."""
 
     def __init__(self, schedules: list[ScheduleSettings | None], cycle: LegacyNameCycle | None) -> None:
         if cycle is not None:  # A pause may have replaced the only schedule with that pattern.
-            fields = {"snapshot_pattern": cycle.pattern, "interval_seconds": cycle.interval_seconds}
-            schedules = [*schedules, _convert_settings(fields)]
+            schedules = [*schedules, _convert_cycle(cycle)]
         self._schedules = [(item.snapshot_pattern, item) for item in schedules if item and item.snapshot_pattern]
 
     def resolve_name(self, name: str, used_at: float, cycle: LegacyNameCycle | None = None) -> tuple[SnapshotId, str]:
         """Return the snapshot that `name` stood for at the Unix time `used_at`, and the pattern of its series."""
-        if cycle is not None and is_wrapping(cycle.pattern):
-            return SnapshotId(name, LogicalTime("", math.floor(cycle.named_at))), cycle.pattern
+        if cycle and (snapshot := name_due_snapshot(_convert_cycle(cycle), cycle.named_at)) and snapshot.name == name:
+            return snapshot, cycle.pattern
         for pattern, settings in self._schedules:
             for age_seconds in (0, -settings.interval_seconds, *_LOOKBACK_SECONDS) if is_wrapping(pattern) else ():
                 snapshot = name_due_snapshot(settings, compute_due_time(settings, used_at - age_seconds))

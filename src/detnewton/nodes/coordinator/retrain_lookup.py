@@ -16,10 +16,11 @@ from detnewton.storage.archive.log import VersionLog
 
 async def find_retrain(state: ClusterState, log: VersionLog, retrain_id: str) -> Retrain:
     """An expired retrain has only its last round, and default settings. The head of `log` must be confirmed."""
-    current_id = state.aliases.get(retrain_id, retrain_id)
+    resolved_id = state.aliases.get(retrain_id, retrain_id)
+    current_id = state.aliases.get(resolved_id, resolved_id)
     if current_id in state.retrains:
         return state.retrains[current_id]
-    for key in dict.fromkeys([current_id, retrain_id]):
+    for key in dict.fromkeys([current_id, resolved_id, retrain_id]):
         if (entry := await log.read_outcome(key, is_head_current=True)) and entry.outcome:
             return await _rebuild_retrain(log, entry)
     raise ApiError(ErrorCode.NOT_FOUND, f"retrain {retrain_id!r} does not exist")
