@@ -20,8 +20,9 @@ from detnewton.formats.reports import RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
 from detnewton.nodes.coordinator.retrain_lookup import find_retrain
 from detnewton.storage.consensus.store import Put, ValueEquals
-from tests.history.conftest import store  # noqa: F401
-from tests.history.replicas import FENCE, build_commit, create_replicas, flip_byte
+from tests.control.world import CONFIG
+from tests.history.conftest import start_replicas  # noqa: F401
+from tests.history.replicas import FENCE, build_commit, flip_byte
 
 MIDNIGHT = 1_799_452_800
 
@@ -56,11 +57,8 @@ class OldCluster:
 
 
 @pytest.fixture
-async def cluster(tmp_path, store):  # noqa: F811
-    [replica] = await create_replicas(tmp_path, store, 1)
-    await replica.start()
-    yield OldCluster(replica)
-    await replica.close()
+async def cluster(start_replicas):  # noqa: F811
+    return OldCluster(*await start_replicas(1))
 
 
 def build_record(retrain_id, snapshot, **fields):
@@ -208,7 +206,9 @@ async def test_stated_rates_have_precedence_over_those_of_the_checkpoint(cluster
     baseline = {"sampling_rates": {"hour-0": 0.1, "hour-1": 0.1}}
     checkpoint = {"review": {"baseline": baseline}, "optimizer": {"settings": {"negative_sampling_rate": 0.3}}}
     await cluster.publish_snapshot("hour-2", checkpoint=checkpoint)
-    await cluster.put_queue(models={"default": {"stated_rates": {"hour-1": 0.2}, "rate_columns": ["label", None, None]}})
+    await cluster.put_queue(
+        models={"default": {"stated_rates": {"hour-1": 0.2}, "rate_columns": ["label", None, None]}}
+    )
     records = (await cluster.import_state()).get_model("default").snapshots
     assert [records[f"hour-{hour}"].sampling.rate for hour in range(3)] == [0.1, 0.2, 0.3]
 

@@ -1,15 +1,14 @@
 """Converts a model's schedule, whose pattern gives the model's earlier snapshots their logical times."""
 
 import logging
-import math
 
 import msgspec
+from detnewton.formats.snapshot_pattern import is_wrapping
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.schedule import compute_due_time, name_due_snapshot
-from detnewton.control.state import LogicalTime, ModelRecord, ScheduleState, SnapshotId
-from detnewton.formats.snapshot_pattern import is_wrapping
+from detnewton.control.state import ModelRecord, ScheduleState, SnapshotId
 from detnewton.legacy.records import LegacyNameCycle, LegacySchedule
 
 logger = logging.getLogger(__name__)
