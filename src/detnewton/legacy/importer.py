@@ -94,7 +94,7 @@ async def delete_legacy_keys(store: Store, fence: Condition) -> None:
 
 
 def _flatten_aliases(aliases: dict[str, str]) -> dict[str, str]:
-    """Map each alias to the id under which its retrain ran, which the version log resolves after the retrain expires."""
+    """Map each alias to the id under which its retrain ran, which the log resolves after the retrain expires."""
     flattened = {}
     for alias, target in aliases.items():
         visited = {alias}
