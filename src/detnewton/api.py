@@ -72,6 +72,10 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     """Accept the snapshot although a newer one is published or queued, and let its model replace the newer one."""
     allow_label_change: bool = False
     """Accept a `label` other than that of the published model or of a queued retrain."""
+    snapshot_pattern: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
+    """The format of the series' names, which orders them: `strftime` directives, and `%N` for a counter."""
+    logical_time: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+    """The snapshot's Unix time or counter, if its name does not state it."""
 
 
 class RetrainCreated(msgspec.Struct, frozen=True):

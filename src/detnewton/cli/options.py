@@ -33,6 +33,14 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
 
 
+def add_snapshot_pattern_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--snapshot-pattern",
+        metavar="PATTERN",
+        help="the format that orders the snapshots' names, such as %%d-%%m-%%Y or part-%%N; default: derived",
+    )
+
+
 def add_warm_start_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"

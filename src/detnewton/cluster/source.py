@@ -11,26 +11,18 @@ from urllib.parse import unquote
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
-from detnewton.data.names import RUN_KEY, FileFormat, is_time_partition, validate_name
+from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.snapshot_pattern import get_time_scale, list_prefix_patterns, matches_pattern
 
 THREADS_PER_WORKER = 2
 MINIMUM_BYTES_PER_WORKER = 32 * 2**20
 MINIMUM_ROWS_PER_FEATURE = 100
 """Of a worker, at 4 bytes for a cell. With fewer, its Hessian is so noisy that more rounds need one."""
 FALLBACK_SNAPSHOT_NAME = "data"
-_DATE_DIRECTORIES = re.compile(
-    r"/((year=)?(19|20)\d\d|(\w+=)?(19|20)\d\d([-_]?[0-3]\d|/(\w+=)?[0-3]?\d){1,2})$", re.IGNORECASE
-)
-"""The end of a path such as `dt=2027-03-01` or `2027/03/01`. The siblings of `customer=7` are not older snapshots."""
-_CALENDAR_DATE = re.compile(r"\d{4}(?P<separator>[-_]?)(0[1-9]|1[0-2])(?P<day>[-_]?(0[1-9]|[12]\d|3[01]))?")
-
-_CALENDAR_WEEK = re.compile(r"20[23]\d[0-3]\d")
-"""The range of years is narrow, because ids have this form too."""
-_POSITIONAL_KEY = re.compile(r"^(partition_?|dir)\d+=", re.IGNORECASE)
-"""A catalog generates these for directories without a key."""
 
 
 class Source(NamedTuple):
@@ -40,7 +32,11 @@ class Source(NamedTuple):
 
 
 def prepare_source(
-    location: str, worker_count: int | None, scratch_directory: Path, settings: TrainingSettings
+    location: str,
+    worker_count: int | None,
+    scratch_directory: Path,
+    settings: TrainingSettings,
+    snapshot_pattern: str | None = None,
 ) -> Source:
     """Use a directory or a file in place. Only a single CSV file is rewritten, if several workers are to share it.
 
@@ -50,10 +46,17 @@ def prepare_source(
     with translate_path_errors():
         files = find_files(location)
     name = os.path.basename(path)
+    snapshot = name
+    if snapshot_pattern is not None:
+        snapshot = _match_trailing_components(path, snapshot_pattern)
+    elif settings.window > 1:
+        snapshot = _select_trailing_components(path if store.is_local else path.partition("/")[2])
+    if settings.window > 1 and store.is_local and _is_valid_name(snapshot):
+        return Source(os.path.dirname(path.removesuffix(snapshot)), snapshot, files)
     # The suffix of a file states its format and compression.
     scratch_name = name if _is_valid_name(name) else FALLBACK_SNAPSHOT_NAME + "".join(Path(name).suffixes[-2:])
     scratch_path = scratch_directory / scratch_name
-    if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
+    if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1 and settings.window == 1:
         from detnewton.data.splitting import split_file
 
         try:
@@ -61,13 +64,10 @@ def prepare_source(
             return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
         except AmbiguousEscapeError:  # The parts have every column, whereas a worker reads only those in use.
             shutil.rmtree(scratch_path)
-    snapshot = name
-    if settings.window > 1 and (date := _find_date_directories(os.path.dirname(path))):
-        snapshot = f"{date}/{name}"  # The window then continues in the previous date's directory.
     if not store.is_local:
         return Source(*_split_uri(location, path, snapshot.count("/") + 1), files)
     if scratch_name == name:
-        return Source(os.path.dirname(path.removesuffix(snapshot)), snapshot, files)
+        return Source(os.path.dirname(path), name, files)
     scratch_path.symlink_to(path)
     return Source(str(scratch_directory), scratch_name, files)
 
@@ -81,21 +81,42 @@ def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> in
     return max(1, min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes))
 
 
-def _find_date_directories(path: str) -> str:
-    """Return the last components of `path` if they state a date, and otherwise an empty string."""
-    match = _DATE_DIRECTORIES.search(path)
-    return match[1] if match and _is_valid_name(match[1]) and all(map(_is_date_component, match[1].split("/"))) else ""
+def _match_trailing_components(path: str, pattern: str) -> str:
+    name = "/".join(path.split("/")[-len(list_prefix_patterns(pattern)) :])
+    if not matches_pattern(pattern, name):
+        raise InputError(f"--snapshot-pattern {pattern!r} does not match {name!r}, the end of the input's path")
+    return name
 
 
-def _is_date_component(name: str) -> bool:
-    """Unless the key is a unit of time, the value must show that it is a date and not an id."""
-    key, _, value = _POSITIONAL_KEY.sub("", name).rpartition("=")
-    if is_time_partition(name) or (not key and (len(value) <= len("2027") or not value.isdigit())):
-        return True
-    date = _CALENDAR_DATE.fullmatch(value)
-    if not key or RUN_KEY.fullmatch(key):
-        return bool(date or _CALENDAR_WEEK.fullmatch(value))
-    return bool(date and (date["separator"] or (date["day"] and not key.lower().endswith("id"))))
+def _select_trailing_components(path: str) -> str:
+    """Return the end of `path` that is the snapshot's name. If its order is ambiguous, the window refuses it."""
+    name = _find_ordered_suffix(path) or os.path.basename(path)
+    parent = _find_ordered_suffix(path.removesuffix(name).rstrip("/"))
+    # A counter in a date's directory may be an id, as in `dt=2027-03-03/advertiser_id=7`.
+    return f"{parent}/{name}" if _is_date(parent) and not _is_date(name) else name
+
+
+def _find_ordered_suffix(path: str) -> str:
+    """Return the longest end of `path` that has a pattern, and whose components with numbers are consecutive.
+
+    A single counter qualifies only in the last component: the siblings of `customer=7/clicks` are no older snapshots.
+    """
+    components, longest, has_number = path.split("/"), "", False
+    for index in reversed(range(len(components))):
+        name = "/".join(components[index:])
+        if re.search("[0-9]", components[index]):
+            has_number = True
+            pattern = derive_pattern(name) if _is_valid_name(name) else None
+            if pattern and ("/" not in name or pattern.count("%") > 1):
+                longest = name
+        elif has_number:
+            break
+    return longest
+
+
+def _is_date(name: str) -> bool:
+    pattern = derive_pattern(name)
+    return pattern is not None and not get_time_scale(pattern)
 
 
 def _is_valid_name(name: str) -> bool:

@@ -59,12 +59,15 @@ class LocalTrainer:
     snapshot: str
     local_paths: Sequence[str]
     """Of the snapshot's files, unless they are in an object store."""
+    snapshot_pattern: str | None = None
 
     def run_retrain(
         self, on_status: Callable[[RetrainStatus], None] = lambda status: None, **fields: object
     ) -> TrainingResult:
         """`fields` are those of `RetrainRequest`. `on_status` is called after each round."""
         cluster, client = self.cluster, self.cluster.client
+        if self.snapshot_pattern is not None:
+            fields["snapshot_pattern"] = self.snapshot_pattern
 
         def submit_retrain() -> str:
             retrain_id = client.submit_retrain(self.snapshot, allow_older=True, allow_label_change=True, **fields)
@@ -88,6 +91,7 @@ def open_trainer(
     memory_limit: int | None = None,
     replica_count: int = 1,
     state_directory: Path | None = None,
+    snapshot_pattern: str | None = None,
 ) -> Iterator[LocalTrainer]:
     """Yield a trainer for every row of `location`, the local path or object store URI of a directory or of one file.
 
@@ -102,20 +106,23 @@ def open_trainer(
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
         try:
-            yield LocalTrainer(cluster, *_start_nodes(cluster, str(location)))
+            snapshot, local_paths = _start_nodes(cluster, str(location), snapshot_pattern)
+            yield LocalTrainer(cluster, snapshot, local_paths, snapshot_pattern if settings.window > 1 else None)
         except InputError as error:
             from detnewton.data.encoding_advice import extend_advice
 
             raise extend_advice(error, str(location), settings) from None
 
 
-def _start_nodes(cluster: LocalCluster, location: str) -> tuple[str, list[str]]:
+def _start_nodes(cluster: LocalCluster, location: str, snapshot_pattern: str | None) -> tuple[str, list[str]]:
     """Return the name of the snapshot that `location` is, and the paths of its local files."""
     # This module loads pyarrow. It is imported late, so that the launchers start meanwhile.
     from detnewton.cluster.source import choose_worker_count, prepare_source
 
     pool_size = cluster.topology.pool_size
-    source = prepare_source(location, pool_size, cluster.state.scratch_directory, cluster.topology.training)
+    source = prepare_source(
+        location, pool_size, cluster.state.scratch_directory, cluster.topology.training, snapshot_pattern
+    )
     worker_count = pool_size or choose_worker_count(source.files, cluster.topology.training)
     is_divisible = any(file.is_splittable for file in source.files)
     busy_count = worker_count if is_divisible else min(worker_count, len(source.files))

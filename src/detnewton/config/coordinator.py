@@ -1,7 +1,6 @@
 """The `[[coordinators]]`, `[snapshots]`, `[schedule]`, `[models.NAME]` and `[logging]` sections."""
 
 import math
-import time
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
@@ -11,6 +10,7 @@ from msgspec import Meta
 
 from detnewton.data.names import validate_name
 from detnewton.errors import InputError
+from detnewton.formats.snapshot_pattern import format_snapshot_name, get_time_scale, validate_pattern
 
 MAX_MARKER_BYTES = 255
 """The longest file name on common file systems."""
@@ -104,7 +104,7 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     interval_seconds: Annotated[float, Meta(ge=0.01)] = 3600.0
     offset_seconds: Annotated[float, Meta(ge=0)] = 0.0
     snapshot_pattern: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
-    """`strftime` format of the snapshot's name, in UTC. Without it, the newest snapshot with a marker is taken."""
+    """The format of the snapshot's name. Without it, or with a counter, the newest snapshot with a marker is taken."""
     snapshot_lag_seconds: Annotated[float, Meta(ge=0)] = 0.0
     """Subtracted from the due time before `snapshot_pattern` is applied."""
     marker: str = "_SUCCESS"
@@ -116,13 +116,14 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         for name in ("interval_seconds", "offset_seconds", "snapshot_lag_seconds", "preload_seconds"):
             if not math.isfinite(getattr(self, name)) or getattr(self, name) > 1e9:
                 raise ValueError(f"{name} must be at most 1e9, got {getattr(self, name)}")
-        if self.snapshot_pattern is None and not self.marker:
-            raise ValueError("marker must not be empty unless snapshot_pattern is set")
         if self.snapshot_pattern is not None:
             try:
-                validate_name("snapshot", time.strftime(self.snapshot_pattern))
+                validate_pattern(self.snapshot_pattern)
+                validate_name("snapshot", format_snapshot_name(self.snapshot_pattern, 0) or self.snapshot_pattern)
             except InputError as error:
-                raise ValueError(f"snapshot_pattern {self.snapshot_pattern!r} gives an {error}") from error
+                raise ValueError(f"invalid snapshot_pattern: {error}") from error
+        if not self.marker and (self.snapshot_pattern is None or get_time_scale(self.snapshot_pattern)):
+            raise ValueError("marker must not be empty unless snapshot_pattern is set and has no counter")
         if "/" in self.marker:
             raise ValueError(f"marker must be a file name, got {self.marker!r}")
 

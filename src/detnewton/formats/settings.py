@@ -168,6 +168,10 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Above 0 for a retrain of the same files and settings as one that left data out, so that it has its own id."""
     implied_columns: tuple[str, ...] = ()
     """Those of `settings.reserved_columns` that other models imply. They are not part of the id."""
+    snapshot_pattern: str = ""
+    """Selects and orders the window's snapshots. If empty, it is derived from `snapshot`."""
+    logical_time: int | None = None
+    """The snapshot's position in its series, if the name does not state it."""
 
     def get_requested_settings(self) -> TrainingSettings:
         """Return `settings` without `implied_columns`."""

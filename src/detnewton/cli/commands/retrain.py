@@ -2,11 +2,14 @@
 
 import argparse
 import math
+from contextlib import suppress
+from datetime import datetime
 
 from detnewton.api import FINISHED_STATES, RetrainStatus
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.options import (
     add_json_option,
+    add_snapshot_pattern_option,
     add_training_options,
     add_warm_start_option,
     build_settings,
@@ -49,10 +52,28 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--allow-label-change", action="store_true", help="let the model replace one that has another label"
     )
+    add_snapshot_pattern_option(parser)
+    parser.add_argument(
+        "--logical-time",
+        type=_parse_time_option,
+        metavar="TIME",
+        help="the order of a snapshot whose name states none: an integer, or ISO 8601 with a UTC offset",
+    )
     add_training_options(parser)
     add_connection_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=run_retrain)
+
+
+def _parse_time_option(text: str) -> int:
+    with suppress(ValueError):
+        if text.isdigit():
+            return int(text)
+        if (instant := datetime.fromisoformat(text)).tzinfo is not None:
+            return math.floor(instant.timestamp())
+    raise argparse.ArgumentTypeError(
+        f"expected a non-negative integer, or a time with a UTC offset such as 2027-03-01T05:00Z, got {text!r}"
+    )
 
 
 def run_retrain(arguments: argparse.Namespace) -> None:
@@ -84,6 +105,9 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
     for name, default in (("publish", True), ("allow_older", False), ("allow_label_change", False)):
         if getattr(arguments, name) != default:
             fields[name] = not default
+    for name in ("snapshot_pattern", "logical_time"):
+        if getattr(arguments, name) is not None:
+            fields[name] = getattr(arguments, name)
     return client.submit_retrain(arguments.snapshot, **fields)
 
 

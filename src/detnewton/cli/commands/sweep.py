@@ -12,6 +12,7 @@ from detnewton.cli.options import (
     add_json_option,
     add_optimizer_options,
     add_pool_options,
+    add_snapshot_pattern_option,
     add_warm_start_option,
     build_settings,
     check_output_path,
@@ -45,6 +46,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     add_warm_start_option(parser)
     add_pool_options(parser)
     add_model_option(parser)
+    add_snapshot_pattern_option(parser)
     add_optimizer_options(parser, has_penalties=False)
     add_connection_options(parser)
     add_json_option(parser)
@@ -96,11 +98,18 @@ def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties])
 def _open_cluster(arguments: argparse.Namespace, client: Client | None) -> Iterator[Callable[..., TrainingResult]]:
     """Yield a function that runs a retrain with the command's settings and the given request fields."""
     if client:
-        yield partial(_run_on_cluster, client, arguments.snapshot, **get_given_options(arguments, TrainingSettings))
+        fields = get_given_options(arguments, TrainingSettings)
+        if arguments.snapshot_pattern is not None:
+            fields["snapshot_pattern"] = arguments.snapshot_pattern
+        yield partial(_run_on_cluster, client, arguments.snapshot, **fields)
         return
     settings = build_settings(arguments, TrainingSettings)
     with open_trainer(
-        arguments.location, settings, worker_count=arguments.workers, memory_limit=arguments.memory_limit
+        arguments.location,
+        settings,
+        worker_count=arguments.workers,
+        memory_limit=arguments.memory_limit,
+        snapshot_pattern=arguments.snapshot_pattern,
     ) as trainer:
         # This cluster has no reader, and publishing on it passes each candidate's reference Hessian to the next.
         yield partial(trainer.run_retrain, ProgressPrinter().print_skipped_snapshots)

@@ -10,6 +10,7 @@ from detnewton.cli.options import (
     add_json_option,
     add_optimizer_options,
     add_pool_options,
+    add_snapshot_pattern_option,
     add_warm_start_option,
     build_settings,
     check_output_path,
@@ -38,6 +39,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--state-directory", type=Path, metavar="DIR", help="keep versions and records here; a later run continues"
     )
+    add_snapshot_pattern_option(parser)
     add_optimizer_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=run_training)
@@ -53,6 +55,7 @@ def run_training(arguments: argparse.Namespace) -> None:
         memory_limit=arguments.memory_limit,
         replica_count=arguments.replicas,
         state_directory=arguments.state_directory,
+        snapshot_pattern=arguments.snapshot_pattern,
     ) as trainer:
         result = trainer.run_retrain(ProgressPrinter().print_changes, initial_model=initial_model)
     model = result.model

@@ -74,7 +74,7 @@ async def list_retrain_files(
         return await list_retrain_files(term, config, unjudged, trusts_cache=trusts_cache)
     listed = replace(
         retrain,
-        spec=listing.legacy_spec if listing.legacy_spec.compute_id() in term.queue.records else listing.spec,
+        spec=listing.spec,
         snapshot_key=snapshot_key,
         listing_digest_without_manifest=compute_snapshots_digest([remove_manifest(listing.snapshots[0])]),
         window_keys={

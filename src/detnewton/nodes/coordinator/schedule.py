@@ -22,14 +22,11 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.data.listing import has_marker
 from detnewton.errors import DetnewtonError
+from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
+from detnewton.formats.snapshot_pattern import format_snapshot_name
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import (
-    find_blocked_snapshot,
-    find_ignored_snapshot,
-    find_nested_marker,
-    find_newest_snapshot,
-)
+from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
@@ -44,16 +41,6 @@ logger = logging.getLogger(__name__)
 
 RECORDED_DUE_TIME_COUNT = 100
 MAX_POLL_SECONDS = 1.0
-_EPOCH_DIRECTIVE = re.compile(r"(%%)|%[-_0^#]*[0-9]*[EO]?s")
-_DIRECTIVE = re.compile(r"%[-_0^#]*[0-9]*[EO]?(.)")
-_TIME_FIELDS = "YmdHMS"
-_DIRECTIVE_FIELDS = (
-    {field: field for field in _TIME_FIELDS}
-    | dict.fromkeys("yGg", "Y")
-    | dict.fromkeys("UVW", "m")
-    | {"e": "d", "k": "H", "j": "md", "F": "Ymd", "D": "mdY", "R": "HM", "T": "HMS", "s": _TIME_FIELDS}
-)
-"""The `_TIME_FIELDS` that each numeric directive writes. A week has the rank of a month."""
 
 
 def compute_due_time(settings: ScheduleSettings, now: float, interval_count: int = 0) -> float:
@@ -66,10 +53,7 @@ def format_snapshot(settings: ScheduleSettings, due_at: float) -> str | None:
     """Return the name of the snapshot that is due at `due_at`, or None if the schedule discovers snapshots."""
     if settings.snapshot_pattern is None:
         return None
-    unix_time = math.floor(due_at - settings.snapshot_lag_seconds)
-    # For `%s`, `strftime` would interpret the fields of the UTC time in the local time zone.
-    pattern = _EPOCH_DIRECTIVE.sub(lambda match: match[1] or str(unix_time), settings.snapshot_pattern)
-    return time.strftime(pattern, time.gmtime(unix_time))
+    return format_snapshot_name(settings.snapshot_pattern, math.floor(due_at - settings.snapshot_lag_seconds))
 
 
 def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: float) -> ScheduleStatus:
@@ -88,17 +72,6 @@ def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: f
 def has_ordered_names(pattern: str) -> bool:
     """Return whether later times give newer names. Those of a pattern such as `%H` wrap around."""
     return re.match(r"[^%]*%[YyFs]", pattern) is not None
-
-
-def has_misordered_fields(pattern: str) -> bool:
-    """Return whether `pattern` has the year, and a field before a longer one. Its names then do not sort by time."""
-    directives = _DIRECTIVE.findall(pattern)
-    fields = list(dict.fromkeys("".join(_DIRECTIVE_FIELDS.get(item, "") for item in directives)))
-    if "Y" not in fields:
-        return False
-    if not set(directives).isdisjoint("bBh"):  # A month's name is part of the form, so a window has only that month.
-        fields = [field for field in fields if field not in "Ym"]
-    return fields != sorted(fields, key=_TIME_FIELDS.index)
 
 
 async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
@@ -203,7 +176,13 @@ class ScheduleRunner:
             return snapshot
         known_snapshots = [self._state.last_snapshot, await self._read_published_snapshot()]
         known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
-        search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
+
+        def search() -> str | None:
+            patterns = [settings.snapshot_pattern, *map(derive_pattern, filter(None, known_snapshots))]
+            pattern = next(filter(None, patterns), None) or discover_pattern(self._location, settings.marker)
+            newest = find_newest_snapshot(self._location, settings.marker, pattern, None) if pattern else None
+            return newest[0] if newest and newest[0] not in known_snapshots else None
+
         snapshot = await self._search_timeout.run_call(search, settings.interval_seconds)
         # Submitting it again would undo the revert or the request that replaced it.
         self._skipped_snapshot = snapshot if snapshot and await self._was_in_service(snapshot) else None
@@ -223,92 +202,11 @@ class ScheduleRunner:
                     return True
         return snapshot == newest_snapshot
 
-    async def _check_blocked_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if a snapshot has been marked at or below a name that left service.
-
-        A search that finds none holds for its due time.
-        The schedule does not submit it: a copy of the root or a late file gives withdrawn data a new marker too.
-        """
-        # The search does not return the schedule's own last snapshot.
-        replaced = self._skipped_snapshot or self._term.queue.control.get_model(self._model_name).newest_snapshot
-        entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-        if entry is None or not self._config.snapshots.has_root or self._term.queue.list_queued(self._model_name):
-            return
-        if not is_older(published := entry.decode_model().snapshot, replaced):
-            return
-        if self._blocked_snapshot != ((due_at, entry.version, replaced), None):
-            arguments = self._location, settings.marker, replaced, published, entry.committed_at
-            name = await self._form_timeout.run_call(
-                partial(find_blocked_snapshot, *arguments), settings.interval_seconds
-            )
-            self._blocked_snapshot = (due_at, entry.version, replaced), name
-        if name := self._blocked_snapshot and self._blocked_snapshot[1]:
-            raise DetnewtonError(
-                f"snapshot {name!r} has a new {settings.marker} file, but is skipped, because {replaced!r} has been "
-                f"taken out of service; request a retrain of it if its data is correct, or delete {replaced!r} if "
-                "that is misnamed"
-            )
-
-    async def _check_ignored_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if the snapshots may have been renamed. It searches once for each due time that follows an idle one.
-
-        The schedule does not follow them: a backfill or another model's new series looks the same.
-        """
-        previous_due_at = compute_due_time(settings, due_at - settings.interval_seconds / 2)
-        is_idle = previous_due_at in self._empty_due_times and previous_due_at not in self._state.fired_due_times
-        if not (is_idle and self._config.snapshots.has_root):
-            return
-        if not (last_snapshot := self._state.last_snapshot or await self._read_published_snapshot()):
-            return
-        if self._ignored_snapshot is None or self._ignored_snapshot[0] != (due_at, last_snapshot):
-            others = [
-                record.snapshot for record in self._term.queue.records.values() if record.model != self._model_name
-            ]
-            search, name = partial(find_ignored_snapshot, self._location, settings.marker, last_snapshot, others), None
-            with suppress(DetnewtonError):  # The schedule does not depend on the other series being readable.
-                name = await self._form_timeout.run_call(search, settings.interval_seconds)
-            self._ignored_snapshot = (due_at, last_snapshot), name
-        if name := self._ignored_snapshot[1]:
-            raise DetnewtonError(
-                f"no complete snapshot follows {last_snapshot!r}, and {name!r} is ignored, because it has another "
-                "form of name; if the series has been renamed, set snapshot_pattern for one due time"
-            )
-
-    async def _check_nested_markers(self, settings: ScheduleSettings, due_at: float) -> None:
-        """Raise if a model without any snapshot has markers below the depth of the search. It searches once a due time.
-
-        The schedule does not follow them: they may be those of shards.
-        """
-        if self._state.last_snapshot or self._term.queue.list_queued(self._model_name):
-            return
-        if not self._config.snapshots.has_root or await self._read_published_snapshot():
-            return
-        if self._nested_marker is None or self._nested_marker[0] != (due_at, settings.marker):
-            search, name = partial(find_nested_marker, self._location, settings.marker), None
-            with suppress(DetnewtonError):  # The schedule does not depend on the nested directories being readable.
-                name = await self._form_timeout.run_call(search, settings.interval_seconds)
-            self._nested_marker = (due_at, settings.marker), name
-        if name := self._nested_marker[1]:
-            raise DetnewtonError(
-                f"it has found no complete snapshot: {name.split('/')[0]!r} has no {settings.marker} file, and the one "
-                f"in {name!r} is ignored, because that directory may be a shard; if it is a snapshot, set "
-                "snapshot_pattern or publish one retrain by hand, otherwise write that file in the snapshot's directory"
-            )
-
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
-        window_size = self._config.get_training(self._model_name).window
-        if window_size > 1 and has_misordered_fields(settings.snapshot_pattern or ""):
-            raise DetnewtonError(
-                f"window={window_size} orders snapshots by their numbers, and those of snapshot_pattern "
-                f"{settings.snapshot_pattern!r} do not follow the time; name them as in '%Y-%m-%d', or set window=1"
-            )
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None:
             if due_at > max(self._empty_due_times, default=-math.inf):
                 self._empty_due_times.append(due_at)
-            await self._check_nested_markers(settings, due_at)
-            await self._check_ignored_snapshots(settings, due_at)
-            await self._check_blocked_snapshots(settings, due_at)
             return
         # A snapshot that has waited for over half an interval belongs to the previous due time.
         is_overdue = self._midpoint is not None and self._midpoint[1] == snapshot != self._state.last_snapshot

@@ -4,7 +4,7 @@ import hashlib
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby, islice
 from operator import attrgetter
@@ -23,14 +23,13 @@ from detnewton.data.listing import (
 )
 from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
 from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.fingerprints import SHARD_PREFIX
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
-from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
+from detnewton.nodes.coordinator.series import iterate_snapshots, list_unordered_snapshots
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
@@ -93,52 +92,6 @@ def create_location(config: SnapshotSettings, markers: frozenset[str] = frozense
     return DataLocation(config.root, config.site_roots, config.site_partition, markers)
 
 
-def list_child_names(location: DataLocation, path: str) -> list[str]:
-    """Return the sorted names of the directories in `path` of any root. An empty `path` is the root itself."""
-    names: set[str] = set()
-    errors = []
-    roots = list(location.site_roots.values()) or [str(location.root)]
-    for root in roots:
-        try:
-            names.update(list_snapshots(get_snapshot_uri(root, path) if path else root))
-        except DataUnavailableError as error:
-            errors.append(error)
-    if len(errors) == len(roots):
-        raise errors[0]
-    return sorted(names)
-
-
-def is_persistent_error(error: Exception) -> bool:
-    """Return whether a path is absent or denies access, as opposed to a storage outage."""
-    return isinstance(error.__cause__, FileNotFoundError | PermissionError)
-
-
-def iterate_older_snapshots(
-    location: DataLocation,
-    snapshot: str,
-    parent: str = "",
-    on_unlisted: Callable[[str, str], None] = lambda path, cause: None,
-) -> Iterator[str]:
-    """Yield the directories whose names have the form of `snapshot` and lower numbers, newest first.
-
-    `on_unlisted` receives each directory of snapshots, such as a date's, that is omitted for a persistent error.
-    """
-    components = snapshot.split("/")
-    depth = parent.count("/") + 1 if parent else 0
-    prefix = "/".join(components[: depth + 1])
-    paths = (f"{parent}/{name}" if parent else name for name in list_child_names(location, parent))
-    for path in sorted((path for path in paths if get_form(path) == get_form(prefix)), key=get_sort_key, reverse=True):
-        if depth + 1 < len(components) and not is_older(prefix, path):
-            try:
-                yield from iterate_older_snapshots(location, snapshot, path, on_unlisted)
-            except DataUnavailableError as error:
-                if not is_persistent_error(error):
-                    raise
-                on_unlisted(path, str(error))
-        elif is_older(path, snapshot):
-            yield path
-
-
 class SnapshotInspector:
     """Lists each snapshot at most once, so use a new instance for each window."""
 
@@ -150,6 +103,7 @@ class SnapshotInspector:
         known: Mapping[str, Snapshot],
         cached_names: Iterable[str],
         other_markers: frozenset[str] = frozenset(),
+        pattern: str = "",
     ) -> None:
         """A snapshot must have the file `marker`, unless that is empty.
 
@@ -161,6 +115,7 @@ class SnapshotInspector:
         self._marker = marker
         self._listings = {name: known[name].files for name in cached_names}
         self._known = known
+        self._pattern = pattern
 
     def inspect_snapshot(
         self, name: str, sent_manifest: Sequence[ManifestEntry] = (), *, requires_listing: bool = False
@@ -312,14 +267,11 @@ class SnapshotInspector:
             )
 
     def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
-        """Yield the snapshots with older names, then the siblings of other forms that were written earlier."""
-        yield from iterate_older_snapshots(self.location, name)
-        if "/" not in name:
-            for other in sorted(list_child_names(self.location, ""), key=get_sort_key, reverse=True):
-                if get_form(other) != get_form(name) and (
-                    self._list_valid_files(other).start_time_ns < files.start_time_ns
-                ):
-                    yield other
+        """Yield the older snapshots of the series, then the directories outside it that were written earlier."""
+        yield from (older for older, _ in iterate_snapshots(self.location, self._pattern, name))
+        for other in list_unordered_snapshots(self.location, self._pattern, name):
+            if self._list_valid_files(other).start_time_ns < files.start_time_ns:
+                yield other
 
     def _list_valid_files(self, name: str) -> FileListing:
         """Another directory of the root need not be a snapshot."""

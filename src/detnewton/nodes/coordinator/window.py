@@ -1,7 +1,7 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import islice, takewhile
 
@@ -9,18 +9,20 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import DataLocation
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_value
+from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.nodes.coordinator.series import UnlistedHandler, is_persistent_error, iterate_cycle, iterate_snapshots
 from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
     compute_snapshots_digest,
-    is_persistent_error,
-    iterate_older_snapshots,
 )
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.verdicts.ledger import Verdict
@@ -38,12 +40,12 @@ VerdictFinder = Callable[[Catalog], Verdict | None]
 class WindowListing:
     spec: RetrainSpec
     """With the digests of what was found."""
-    legacy_spec: RetrainSpec
-    """With the digests of format version 2. They differ only on an object store."""
     snapshots: list[Snapshot]
     """Newest first."""
     ages: list[int]
     """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
+    logical_times: dict[str, int]
+    """Of each older snapshot, skipped or not."""
     skipped_snapshots: dict[str, str]
     """The cause for each older snapshot that was skipped."""
     reusable_snapshots: dict[str, Snapshot]
@@ -70,9 +72,12 @@ def list_window(
     if window_size > 1 and not config.has_root:
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
     cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
+    pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
     inspector = SnapshotInspector(
-        config, spec.settings.get_data_settings(), marker, cached_snapshots, cached_names, other_markers
+        config, spec.settings.get_data_settings(), marker, cached_snapshots, cached_names, other_markers, pattern
     )
+    unlisted: dict[str, str] = {}
+    series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
     if config.trust_listing:
         newest = inspector.list_snapshot(spec.snapshot)
     else:
@@ -102,43 +107,60 @@ def list_window(
             unreplaced_names.add(name)
         return verdict.cause if verdict else None
 
-    unlisted: dict[str, str] = {}
-    all_names = iterate_older_snapshots(inspector.location, spec.snapshot, on_unlisted=unlisted.__setitem__)
     # The snapshots behind a directory that cannot be listed have unknown ages.
-    dated_names = takewhile(lambda name: not (unlisted and spec.settings.half_life), all_names)
-    names = islice(dated_names, LOOKBACK_FACTOR * window_size)
+    dated_series = takewhile(lambda _: not (unlisted and spec.settings.half_life), series)
+    candidates = islice(dated_series, LOOKBACK_FACTOR * window_size)
+    logical_times: dict[str, int] = {}
     older: list[Snapshot] = []
     ages = [0]
     skipped: dict[str, str] = {}
     thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
-    while batch := list(islice(names, window_size - 1 - len(older) - len(unreplaced_names))):
-        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, thread_count), strict=True):
+    while batch := dict(islice(candidates, window_size - 1 - len(older) - len(unreplaced_names))):
+        logical_times |= batch
+        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, list(batch), thread_count), strict=True):
             if cause is None:
                 older.append(reusable[name])
                 ages.append(len(older) + len(skipped))
             else:
                 skipped[name] = cause
 
-    def attach_digests(identities: list[bytes]) -> RetrainSpec:
-        return replace(
-            spec,
-            listing_digest=compute_snapshots_digest(identities[:1]) if config.has_root or not spec.manifest else "",
-            window_digest=compute_snapshots_digest(identities[1:]) if older else "",
-            snapshot_ages=select_snapshot_ages(ages, spec.settings.half_life),
-        )
-
-    identities = [snapshot.identity for snapshot in (newest, *older)]
-    legacy_identities = [snapshot.legacy_identity for snapshot in (newest, *older)]
-    listed_spec = attach_digests(identities)
+    listed_spec = replace(
+        spec,
+        listing_digest=compute_snapshots_digest([newest.identity]) if config.has_root or not spec.manifest else "",
+        window_digest=compute_snapshots_digest([snapshot.identity for snapshot in older]) if older else "",
+        snapshot_ages=select_snapshot_ages(ages, spec.settings.half_life),
+    )
     return WindowListing(
         spec=listed_spec,
-        legacy_spec=listed_spec if legacy_identities == identities else attach_digests(legacy_identities),
         snapshots=[newest, *older],
         ages=ages,
+        logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
         finished_at=time.monotonic(),
+    )
+
+
+def _iterate_older_snapshots(
+    location: DataLocation, spec: RetrainSpec, pattern: str, on_unlisted: UnlistedHandler
+) -> Iterator[tuple[str, int]]:
+    """Raise `InputError` at once, before any listing, if the window needs an order that `pattern` does not give."""
+    if spec.settings.window == 1:
+        return iter(())
+    if parse_logical_time(pattern, spec.snapshot) is not None:
+        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted)
+    if not pattern:
+        cause = f"the name {spec.snapshot!r} alone does not give it"
+    elif not is_wrapping(pattern):
+        cause = f"{spec.snapshot!r} does not match the pattern {pattern!r}"
+    elif spec.logical_time is None or format_snapshot_name(pattern, spec.logical_time) != spec.snapshot:
+        cause = f"those of {pattern!r} recur, and no logical_time (--logical-time) in {spec.snapshot!r} is given"
+    else:
+        return iterate_cycle(location, pattern, spec.logical_time, on_unlisted)
+    raise InputError(
+        f"window={spec.settings.window} needs the order of the snapshots' names, but {cause}; set snapshot_pattern "
+        "(--snapshot-pattern), such as '%d-%m-%Y', 'dt=%Y-%m-%d/advertiser_id=7' or 'v2-part-%N'"
     )
 
 
@@ -165,9 +187,7 @@ class CatalogCache:
         self._listings[key] = marker, listing
 
     def find_listing(self, spec: RetrainSpec) -> WindowListing | None:
-        return next(
-            (listing for _, listing in self._listings.values() if spec in (listing.spec, listing.legacy_spec)), None
-        )
+        return next((listing for _, listing in self._listings.values() if spec == listing.spec), None)
 
     def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
         """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""

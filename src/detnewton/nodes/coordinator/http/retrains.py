@@ -18,6 +18,7 @@ from detnewton.concurrency.tasks import wait_for_event
 from detnewton.data.names import SUCCESS_MARKER, validate_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.snapshot_pattern import validate_pattern
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
@@ -36,11 +37,19 @@ MAX_ROW_COUNT = 2**53
 async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     body: RetrainRequest = call.body
     validate_name("snapshot", body.snapshot)
+    if body.snapshot_pattern is not None:
+        validate_pattern(body.snapshot_pattern)
     _validate_manifest(body.manifest or [])
     _validate_column_names(body)
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     spec = RetrainSpec(
-        snapshot=body.snapshot, manifest=body.manifest or [], settings=settings, model=body.model, publish=body.publish
+        snapshot=body.snapshot,
+        manifest=body.manifest or [],
+        settings=settings,
+        model=body.model,
+        publish=body.publish,
+        snapshot_pattern=body.snapshot_pattern or "",
+        logical_time=body.logical_time,
     )
     config = call.replica.config
     schedules = config.get_schedule(body.model), term.queue.control.get_schedule(body.model).override
