@@ -102,6 +102,29 @@ async def test_log_state_matches_etcd_after_a_snapshot_and_a_new_segment(start_r
     assert status.raft_index - 100 < log.commit_index <= log.last_index
 
 
+@pytest.mark.parametrize("has_snapshot", [False, True])
+async def test_rejected_membership_change_adds_no_voter(start_replica_set, has_snapshot):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    directory, peer_url = replicas.get_member_directory("a"), replicas.replicas["b"].etcd_peer_url
+    async with open_etcd_store(directory.parent, TIMEOUTS) as store:
+        while has_snapshot and not any(directory.glob("member/snap/*.snap")):
+            await asyncio.gather(*(store.transact([], [Put("key", b"")]) for _ in range(100)))
+
+        async def is_rejected_after_commit():
+            with pytest.raises(Exception, match=r"Peer URLs already exists|unhealthy cluster") as error:
+                await store.gateway.call_method("cluster/member/add", {"peerURLs": [peer_url]}, dict)
+            return "Peer URLs" in str(error.value)
+
+        async with asyncio.timeout(60):
+            while not await is_rejected_after_commit():
+                await asyncio.sleep(0.2)
+        for _ in range(2):  # Later entries make the commit index durable.
+            await store.transact([], [Put("key", b"")])
+        members = await store.gateway.list_members()
+    replicas.kill_replicas("abc")
+    assert read_log_state(directory).voter_ids == {member.member_id for member in members}
+
+
 async def test_learner_catches_up_from_a_snapshot(start_replica_set):
     replicas = start_replica_set()
     async with open_etcd_store(replicas.directory / "a" / "consensus", TIMEOUTS) as store:

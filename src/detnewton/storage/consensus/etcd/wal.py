@@ -15,6 +15,7 @@ import google_crc32c
 import msgspec
 from msgspec.structs import replace
 
+from detnewton.storage.consensus.etcd.membership import replay_membership
 from detnewton.storage.consensus.etcd.protobuf import Message
 
 _FRAME_HEADER = struct.Struct("<Q")
@@ -30,11 +31,6 @@ class _RecordType(IntEnum):
     ENTRY = 2
     HARD_STATE = 3
     SNAPSHOT = 5
-
-
-class _ChangeType(IntEnum):
-    ADD_VOTER = 0
-    REMOVE = 1
 
 
 class LogState(msgspec.Struct, frozen=True):
@@ -164,7 +160,7 @@ def _read_whole_state(data_directory: Path, paths: list[Path], newest: _LogSegme
     snapshot_position = (snapshot.get_integer(2), snapshot.get_integer(1))
     last_term, last_index = (entries[-1].get_integer(2), entries[-1].get_integer(3)) if entries else snapshot_position
     committed = [entry for entry in entries if entry.get_integer(3) <= commit_index]
-    voter_ids = _replay_membership(_read_snapshot_membership(data_directory, snapshot), committed)
+    voter_ids = _read_voter_ids(data_directory, snapshot, committed)
     cluster_id, member_id = metadata.get_integer(2), metadata.get_integer(1)
     return LogState(cluster_id, member_id, last_term, last_index, commit_index, voter_ids, snapshot_position[1])
 
@@ -201,27 +197,15 @@ def _read_since_snapshot(records: Iterator[tuple[int, Message]]) -> tuple[int, M
     return commit_index, snapshot, [entry for entry in reversed(entries) if entry.get_integer(3) > snapshot_index]
 
 
-def _read_snapshot_membership(data_directory: Path, snapshot: Message) -> Message:
-    """Return the `ConfState`, which the log's snapshot record contains only since etcd 3.5."""
+def _read_voter_ids(data_directory: Path, snapshot: Message, entries: list[Message]) -> frozenset[int]:
+    """The log's snapshot record has no peer URLs, and has the `ConfState` only since etcd 3.5. Its file has both."""
+    changes = [entry.get_message(4) for entry in entries if entry.get_integer(1) == _CONFIGURATION_ENTRY]
     index, term = snapshot.get_integer(1), snapshot.get_integer(2)
-    if index == 0 or snapshot.get_bytes(3):
-        return snapshot.get_message(3)
+    if index == 0 or (snapshot.get_bytes(3) and not changes):
+        return replay_membership(snapshot.get_message(3).get_integers(1), b"", changes)
     path = data_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap"
     envelope = Message(path.read_bytes())
     if google_crc32c.value(envelope.get_bytes(2)) != envelope.get_integer(1):
         raise ValueError(f"{path.name} does not match its checksum")
-    return envelope.get_message(2).get_message(2).get_message(1)
-
-
-def _replay_membership(configuration: Message, entries: list[Message]) -> frozenset[int]:
-    voter_ids, removed_ids = set(configuration.get_integers(1)), set()
-    for entry in entries:
-        if entry.get_integer(1) != _CONFIGURATION_ENTRY:
-            continue
-        change = entry.get_message(4)
-        change_type, member_id = change.get_integer(2), change.get_integer(3)
-        if change_type == _ChangeType.ADD_VOTER:
-            voter_ids.add(member_id)
-        elif change_type == _ChangeType.REMOVE:
-            removed_ids.add(member_id)
-    return frozenset(voter_ids - removed_ids)
+    content = envelope.get_message(2)
+    return replay_membership(content.get_message(2).get_message(1).get_integers(1), content.get_bytes(1), changes)
