@@ -17,3 +17,5 @@ unrelated, or the followed markers do not show theirs. The report now gives its 
 
 **Cost.** A rename is not reported if another model already uses the new form, or if every followed snapshot was copied at once.
 The stale model is still reported. A fast backfill of another form beside a copied series has the same markers as a rename, and is named.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md).

@@ -11,3 +11,5 @@ A window with `%d-%b-%Y` or `%b-%d-%Y` was refused, although it had taken the ri
 A pattern without a year, such as `%d-%m`, takes other months if the root has them. Refusing either would stop schedules whose retention is shorter.
 
 **Tests.** `tests/coordinator/test_misordered_patterns.py`, with expected failures for both open cases.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md).

@@ -14,3 +14,5 @@
 **Tests.** `tests/coordinator/test_snapshots.py`, and the expected failures in `tests/coordinator/test_ambiguous_dates.py`.
 
 **Cost.** An id without a key that looks like such a week counts as a date again.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md).

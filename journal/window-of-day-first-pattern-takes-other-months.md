@@ -15,3 +15,5 @@ so it was rerun with a check of `status` instead.
 **Tests.** `tests/coordinator/test_misordered_patterns.py`, with an expected failure for the request.
 
 **Cost.** Such a schedule stops until its snapshots are renamed or its window is 1. That includes `%m-%d-%Y`, whose windows were wrong only across years.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md).

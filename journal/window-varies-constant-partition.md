@@ -16,3 +16,5 @@ Their sampling rates, file counts and unreadable directories also change the win
 A fix needs the series as a setting of the request, which the listing, the sampling rates and the completeness check all follow. A root for each id avoids the bug.
 
 **Test.** The expected failures in `tests/coordinator/test_constant_partitions.py`.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md).

@@ -56,7 +56,7 @@ def test_etag_identifies_a_remote_file_although_the_first_sites_root_is_local(tm
     monkeypatch.setattr("detnewton.nodes.coordinator.snapshots.list_snapshot_files", list_files)
     config = SnapshotSettings(site_roots={site: str(tmp_path / site) for site in ("eu", "us")})
     first, second = run_listing(config), run_listing(config)
-    assert first.spec == second.spec and first.legacy_spec != second.legacy_spec
+    assert first.spec == second.spec
 
 
 @pytest.mark.parametrize(

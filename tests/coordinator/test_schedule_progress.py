@@ -10,7 +10,7 @@ import pytest
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.data.errors import DataUnavailableError
-from detnewton.nodes.coordinator import discovery, schedule, storage_timeout
+from detnewton.nodes.coordinator import schedule, series, storage_timeout
 from tests.coordinator.test_follow_up import run_leader
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until, wait_until_async
@@ -97,7 +97,7 @@ async def test_healthy_schedule_beside_another_series_has_no_problem(run_due_tim
 
 
 async def test_schedule_reports_a_hung_listing_and_continues_without_its_result(deployment, monkeypatch):
-    is_repaired, may_return, list_child_names = threading.Event(), threading.Event(), discovery.list_child_names
+    is_repaired, may_return, list_child_names = threading.Event(), threading.Event(), series.list_child_names
 
     def list_after_hang(*arguments):
         if not is_repaired.is_set():
@@ -108,7 +108,7 @@ async def test_schedule_reports_a_hung_listing_and_continues_without_its_result(
         problems = json.loads(deployment.pool.read("/v1/status").body)["problems"]
         return [problem["cause"] for problem in problems if problem["message"] == "The schedule cannot proceed."]
 
-    monkeypatch.setattr(discovery, "list_child_names", list_after_hang)
+    monkeypatch.setattr(series, "list_child_names", list_after_hang)
     deployment.write_snapshot("hour-1")
     async with run_leader(deployment.config) as term:
         try:

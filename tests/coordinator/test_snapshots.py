@@ -3,7 +3,7 @@
 import calendar
 import os
 import uuid
-from types import SimpleNamespace
+from contextlib import nullcontext
 
 import pytest
 
@@ -174,24 +174,12 @@ def create_hours(root, count):
     return SnapshotSettings(root=str(root))
 
 
-@pytest.mark.parametrize("is_local", [True, False])
-def test_digests_of_release_0_2_0_are_reproduced(tmp_path, monkeypatch, is_local):
+def test_digests_of_local_files_are_stable(tmp_path):
     config = create_hours(tmp_path, 3)
     write_manifest(str(tmp_path / "hour-1"), DataSettings(), create_entries("a"))
-
-    def list_files(*arguments):
-        return {
-            entry: SimpleNamespace(is_local=is_local, modification_time_ns=file.modification_time_ns)
-            for entry, file in list_snapshot_files(*arguments).items()
-        }
-
-    monkeypatch.setattr("detnewton.nodes.coordinator.snapshots.list_snapshot_files", list_files)
-    listing = run_listing(config, "hour-2", window=2)
-    assert (listing.legacy_spec.listing_digest, listing.legacy_spec.window_digest) == (
-        "bf857ba2e9b8f06607a2422967dcf10c",
-        "d29359a2c8c184f5dfce61b25a41fac0",
-    )
-    assert (listing.spec == listing.legacy_spec) == is_local
+    spec = run_listing(config, "hour-2", window=2).spec
+    assert spec.listing_digest == "bf857ba2e9b8f06607a2422967dcf10c"
+    assert spec.window_digest == "d29359a2c8c184f5dfce61b25a41fac0"
 
 
 def test_every_skipped_snapshot_has_its_cause(tmp_path):
@@ -254,8 +242,8 @@ def test_missing_marker_of_spark_output_names_the_cause(tmp_path):
         ("year=2027/wk=13/day=1", "year=2027/wk=12/day=7", True),
         ("period=202703/01", "period=202702/28", True),
         ("run_id=20270301/00", "run_id=20270228/23", True),
-        ("partition_0=2027/partition_1=03/partition_2=01", "partition_0=2027/partition_1=02/partition_2=28", True),
-        ("202713/1", "202712/7", True),
+        ("202713/1", "202712/7", None),
+        ("partition_0=2027/partition_1=03", "partition_0=2027/partition_1=02", None),
         ("mandate_id=200124/hour=1", "mandate_id=200123/hour=1", False),
         ("dt=2027-03/run=2/day=1", "dt=2027-03/run=1/day=1", False),
         ("advertiser_id=200124/hour=1", "advertiser_id=200123/hour=1", False),
@@ -273,8 +261,9 @@ def test_missing_marker_of_spark_output_names_the_cause(tmp_path):
 def test_window_of_train_continues_only_in_the_directories_of_earlier_dates(tmp_path, newest, other, is_included):
     create_files(tmp_path, f"{newest}/a.parquet", f"{other}/b.parquet")
     source = prepare_source(str(tmp_path / newest), None, tmp_path, TrainingSettings(window=2))
-    listing = run_listing(SnapshotSettings(root=source.root, trust_listing=True), source.snapshot, window=2)
-    assert get_names(listing)[1:] == [other] * is_included
+    with pytest.raises(InputError, match="--snapshot-pattern") if is_included is None else nullcontext():
+        listing = run_listing(SnapshotSettings(root=source.root, trust_listing=True), source.snapshot, window=2)
+        assert get_names(listing)[1:] == [other] * is_included
 
 
 def test_each_site_has_its_own_files(tmp_path):

@@ -4,19 +4,19 @@ import pytest
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
-from detnewton.nodes.coordinator import snapshots
+from detnewton.nodes.coordinator import series
 from tests.coordinator.test_snapshots import create_files, get_names, run_listing
 
 
 def list_with_error(tmp_path, monkeypatch, cause, **settings):
-    def list_snapshots(uri, list_directory=snapshots.list_snapshots):
+    def list_snapshots(uri, list_directory=series.list_snapshots):
         if uri.endswith("day-2"):
             raise DataUnavailableError("cannot list day-2") from cause
         return list_directory(uri)
 
     for day in (1, 2, 3):
         create_files(tmp_path / f"day-{day}" / "hour-0", "part.csv", "_SUCCESS")
-    monkeypatch.setattr(snapshots, "list_snapshots", list_snapshots)
+    monkeypatch.setattr(series, "list_snapshots", list_snapshots)
     return run_listing(SnapshotSettings(root=str(tmp_path)), "day-3/hour-0", window=2, **settings)
 
 

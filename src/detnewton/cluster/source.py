@@ -14,9 +14,9 @@ from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
-from detnewton.formats.snapshot_pattern import get_time_scale, list_prefix_patterns, matches_pattern
+from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern
 
 THREADS_PER_WORKER = 2
 MINIMUM_BYTES_PER_WORKER = 32 * 2**20
@@ -92,8 +92,10 @@ def _select_trailing_components(path: str) -> str:
     """Return the end of `path` that is the snapshot's name. If its order is ambiguous, the window refuses it."""
     name = _find_ordered_suffix(path) or os.path.basename(path)
     parent = _find_ordered_suffix(path.removesuffix(name).rstrip("/"))
-    # A counter in a date's directory may be an id, as in `dt=2027-03-03/advertiser_id=7`.
-    return f"{parent}/{name}" if _is_date(parent) and not _is_date(name) else name
+    # Below a time or a plain number, another number may be an id or a year: `dt=3/advertiser_id=7`, `08/01/2027`.
+    if not _is_time(name) and (_is_time(parent) or parent.isdigit()):
+        return f"{parent}/{name}"
+    return name
 
 
 def _find_ordered_suffix(path: str) -> str:
@@ -114,9 +116,9 @@ def _find_ordered_suffix(path: str) -> str:
     return longest
 
 
-def _is_date(name: str) -> bool:
+def _is_time(name: str) -> bool:
     pattern = derive_pattern(name)
-    return pattern is not None and not get_time_scale(pattern)
+    return pattern is not None and (pattern.count("%") > 1 or has_time_label(name))
 
 
 def _is_valid_name(name: str) -> bool:

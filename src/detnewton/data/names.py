@@ -49,16 +49,6 @@ _TOOL_DIRECTORY_NAME = re.compile(
     r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
     re.IGNORECASE,
 )
-_TIME_PARTITION_NAME = re.compile(
-    r"(?!\w*zone)(\w*(year|quarter|month|week|hour|minute|period"
-    r"|(?<!holi)day|(?<!candi)(?<!vali)(?<!man)(?<!\bup)date|(?<!run)(?<!life)time)"
-    r"(s|ly|stamp|key|id|str|int|n[or]|num|number|utc|part|partition|slot|bucket|block|start|created)?([_\d]\w*)?"
-    r"|(\w*_)?(y+(_?m+_?d*)?|yr|qtr|m|mm|mo|mon|mth|wk|ww|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
-    re.IGNORECASE,
-)
-RUN_KEY = re.compile(r"(run|batch|job|load|export|snapshot|partition|pt)(_?id)?", re.IGNORECASE)
-"""Its value identifies a run of a pipeline, not an owner of rows."""
-_CAMEL_CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])")
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -127,14 +117,3 @@ def is_staging(name: str) -> bool:
 def is_tool_directory(name: str) -> bool:
     """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a tool's state."""
     return bool(_TOOL_DIRECTORY_NAME.fullmatch(name))
-
-
-def is_owner_key(key: str) -> bool:
-    """Return whether the values of the partition `key` identify owners of rows, as those of `advertiser_id` do."""
-    last_word = _CAMEL_CASE_BOUNDARY.sub("_", key).lower().removesuffix("id").rstrip("_").split("_")[-1]
-    return key.lower().endswith("id") and not (RUN_KEY.fullmatch(last_word) or is_time_partition(f"{last_word}="))
-
-
-def is_time_partition(name: str) -> bool:
-    """Return whether `name` is `KEY=VALUE` and a word of its key ends with a unit of time, unlike `timezone`."""
-    return bool(_TIME_PARTITION_NAME.fullmatch(_CAMEL_CASE_BOUNDARY.sub("_", name)))

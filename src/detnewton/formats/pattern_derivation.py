@@ -28,7 +28,7 @@ _LABEL = re.compile(r"[A-Za-z_]*(?=[-=]?\Z)")
 _WORD = re.compile("[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _MONTH_NAME = "|".join(f"{name}|{name[:3]}" for name in MONTH_NAMES)
 _OTHER_DATE = re.compile(
-    rf"(?<![0-9])(0[1-9]|[12][0-9]|3[01]){{2}}{_YEAR}|(?<![a-z])({_MONTH_NAME})[-_./ ]?[0-9]"
+    rf"(?<![0-9])(0[1-9]|[12][0-9]|3[01]){{2}}{_YEAR}(?![0-9])|(?<![a-z])({_MONTH_NAME})[-_./ ]?[0-9]"
     rf"|[0-9][-_./ ]?(month=)?({_MONTH_NAME})(?![a-z])",
     re.IGNORECASE,
 )
@@ -57,7 +57,7 @@ def _build_pattern(name: str, date_fields: list[_NameField]) -> str | None:
     """Every number outside `date_fields` becomes a counter."""
     date_span = range(date_fields[0].start, date_fields[-1].end) if date_fields else range(0)
     fields = date_fields + [
-        _NameField(*match.span(), "%N", next(iter(_list_units(name[: match.start()])), None))
+        _NameField(*match.span(), "%N", _find_counter_unit(name[: match.start()]))
         for match in _NUMBER.finditer(name)
         if match.start() not in date_span
     ]
@@ -76,7 +76,13 @@ def _build_pattern(name: str, date_fields: list[_NameField]) -> str | None:
 def has_time_label(component: str) -> bool:
     """Return whether the first number of `component` is labelled with a unit of time, as in `hour=5`."""
     match = _NUMBER.search(component)
-    return match is not None and bool(set(_list_units(component[: match.start()])) - {"run"})
+    return match is not None and _find_counter_unit(component[: match.start()]) not in (None, "run")
+
+
+def _find_counter_unit(prefix: str) -> str | None:
+    """A single letter labels a counter only as a key: `d=3` is a day, but `d3` and `s3` are no times."""
+    is_letter = len(_LABEL.findall(prefix)[0]) == 1 and not prefix.endswith("=")
+    return None if is_letter else next(iter(_list_units(prefix)), None)
 
 
 def _list_label_words(prefix: str) -> list[str]:

@@ -50,14 +50,15 @@ def _derive_snapshot_pattern(name: str) -> str | None:
 def _is_ignored(name: str, own_pattern: str | None, series_pattern: str) -> bool:
     if own_pattern and own_pattern.count("%") > series_pattern.count("%"):
         return False
-    return "%N" not in mask_numbers(name) or any(
+    return "%N" not in mask_numbers(name.rpartition("/")[2]) or any(
         matches_pattern(series_pattern, name[:end]) for end in range(len(name))
     )
 
 
 def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -> Iterator[str]:
-    """Yield one example of the names that differ only in their numbers. Only directories with a number are entered."""
-    found_masks = set()
+    """Yield the last of the names that differ only in their numbers. Only directories with a number are entered."""
+    found_masks: set[str] = set()
+    shard_masks: set[str] = set()
     for path in sort_by_numbers(list_child_paths(location, parent)):
         if (mask := mask_numbers(path.rpartition("/")[2])) in found_masks:
             continue
@@ -65,6 +66,9 @@ def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -
             examples = [path]
         else:
             examples = list(_iterate_marked_examples(location, marker, path)) if "%N" in mask else []
-        if examples:
+        yield from examples
+        # The marker of a shard says nothing about the level of the snapshots, which an older directory may show.
+        if examples and (mask in shard_masks or examples == [path] or any(map(_derive_snapshot_pattern, examples))):
             found_masks.add(mask)
-            yield from examples
+        elif examples:
+            shard_masks.add(mask)
