@@ -20,7 +20,6 @@ from aiohttp import web
 
 from detnewton.config.history import HistoryConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
@@ -71,7 +70,7 @@ async def measure_commits(directory, listeners, record_bytes, commit_count):
         await history.catch_up()
         store = await stack.enter_async_context(open_sqlite_store(directory))
         await store.transact([], [Put(FENCE.key, FENCE.value)])
-        log = await stack.enter_async_context(history.open_log(store, ControlScheduleCodec()))
+        log = await stack.enter_async_context(history.open_log(store))
         for version in range(1, commit_count + 2):
             commit = await asyncio.to_thread(build_commit, version, record_bytes=record_bytes, reference=b"reference")
             record = commit.blobs[commit.record_digest]

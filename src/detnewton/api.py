@@ -326,5 +326,5 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     latest_version: int | None
     revision: int | None = None
     """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
-    schedule_revision: int = 0
-    """The revision of the last change of a schedule that this replica's archive has copied."""
+    sequence_number: int = 0
+    """Of the last commit, with or without a version, that this replica has stored."""

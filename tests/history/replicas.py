@@ -11,7 +11,6 @@ from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import Outcome, RoundKind, RoundSummary
 from detnewton.model import Model
-from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.service import History
@@ -139,7 +138,7 @@ class Replica:
         await web.TCPSite(runner, "127.0.0.1", self.port).start()
 
     async def open_log(self):
-        self.log = await self._stack.enter_async_context(self.history.open_log(self.store, ControlScheduleCodec()))
+        self.log = await self._stack.enter_async_context(self.history.open_log(self.store))
 
     async def start(self):
         await self.serve_routes()

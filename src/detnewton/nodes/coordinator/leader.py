@@ -26,7 +26,7 @@ from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.return_watch import wait_for_return
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.coordinator.schedule import run_schedules
-from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.nodes.coordinator.stored_state import DocumentReader, read_queue
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
@@ -181,7 +181,7 @@ class Leader:
         store = self._consensus.store
         reader = LocalReader(store)
         queue, workers, head = await asyncio.gather(
-            read_queue(reader), read_expected_workers(reader), read_head(reader)
+            read_queue(LocalReader(DocumentReader(log))), read_expected_workers(reader), read_head(reader)
         )
         latest = log.get_channel(Channel.HEAD)
         is_head_current = head.version == (latest.version if latest else 0)

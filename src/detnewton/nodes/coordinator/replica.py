@@ -18,9 +18,9 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.expected_workers import read_expected_workers
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
-from detnewton.nodes.coordinator.records import KEY_PREFIX, WORKERS_KEY
-from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec, is_model_reconciled
-from detnewton.nodes.coordinator.stored_state import read_control
+from detnewton.nodes.coordinator.records import WORKERS_KEY
+from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
+from detnewton.nodes.coordinator.stored_state import DocumentReader, read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.log import VersionLog
@@ -60,10 +60,10 @@ class Replica:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
         await self.consensus.wait_until_ready()
         async with (
-            self.history.open_log(self.consensus.store, ControlScheduleCodec()) as log,
+            self.history.open_log(self.consensus.store) as log,
             asyncio.TaskGroup() as tasks,
         ):
-            tasks.create_task(self._watch_state())
+            tasks.create_task(self._watch_state(log))
             tasks.create_task(self._watch_workers())
             tasks.create_task(self._campaign(log))
             tasks.create_task(resign_when_isolated(self.leader, self.consensus.election, self._fetch_best_peer))
@@ -79,8 +79,9 @@ class Replica:
         self.log = log
         await self.leader.run(log)
 
-    async def _watch_state(self) -> None:
-        async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
+    async def _watch_state(self, log: VersionLog) -> None:
+        while True:
+            await log.changes.get_next_change().wait()
             self.state_changes.notify_waiters()
 
     async def _watch_workers(self) -> None:
@@ -105,7 +106,7 @@ class Replica:
             is_leader=self.leader.term is not None,
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
-            schedule_revision=self.history.get_statistics().schedule_revision,
+            sequence_number=self.history.get_statistics().sequence_number,
         )
 
     async def confirm_health(self) -> Health:
@@ -114,14 +115,21 @@ class Replica:
         if not health.is_ready:
             return health
         try:
-            head, control = await asyncio.gather(self.require_log().confirm_head(), read_control(self.consensus.store))
+            head, control = await asyncio.gather(
+                self.require_log().confirm_head(), read_control(DocumentReader(self.require_log()))
+            )
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
         published_names = [name for name, state in head.models.items() if state.published_version] if head else []
         if not all(is_model_reconciled(control, name) for name in published_names):
             # `reconcile_queue` will advance the revision, so a write with the present one would be refused.
             return msgspec.structs.replace(health, is_ready=False, reason="waiting for a leader to rebuild the queue")
-        return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=control.revision)
+        return msgspec.structs.replace(
+            health,
+            latest_version=head.version if head else None,
+            revision=control.revision,
+            sequence_number=self.require_log().sequence_number,
+        )
 
     async def fetch_peer_health(self, name: str) -> Health | None:
         """Return None if the peer does not answer."""
@@ -147,7 +155,7 @@ class Replica:
 
     async def _infer_live_state(self, now: float) -> LiveState | None:
         try:
-            control = await read_control(self.consensus.store)
+            control = await read_control(DocumentReader(self.require_log()))
         except UNAVAILABLE_ERRORS:
             return None
         retrain_id = next(iter(control.runnable_ids), None)

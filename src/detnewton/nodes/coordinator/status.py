@@ -33,7 +33,7 @@ from detnewton.nodes.coordinator.problems import describe_resubmission, get_inhe
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, is_plain_pause
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.schedule import describe_schedule
-from detnewton.nodes.coordinator.stored_state import read_control, read_input, read_record, read_records
+from detnewton.nodes.coordinator.stored_state import DocumentReader, read_control, read_input, read_record, read_records
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
@@ -101,7 +101,7 @@ def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | Non
 
 
 async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatus:
-    store, log = replica.consensus.store, replica.require_log()
+    store, log = DocumentReader(replica.require_log()), replica.require_log()
     record = await read_record(store, log, retrain_id)
     live = None if record.is_finished else await replica.fetch_live_state()
     if live is not None and live.retrain_id != record.id:
@@ -114,12 +114,12 @@ async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatu
 async def _read_current_records(replica: Replica) -> list[RetrainRecord]:
     """Return all records but the aliases. Read again if an unfinished retrain changes its id between the two reads."""
     while True:
-        control = await read_control(replica.consensus.store)
+        control = await read_control(DocumentReader(replica.require_log()))
         unfinished_ids = control.runnable_ids + control.waiting_ids
-        records = await read_records(replica.consensus.store, unfinished_ids + control.finished_ids)
+        records = await read_records(DocumentReader(replica.require_log()), unfinished_ids + control.finished_ids)
         records = [record for record in records if not record.resolved_id]
         is_complete = {record.id for record in records}.issuperset(unfinished_ids)
-        if is_complete or await read_control(replica.consensus.store) == control:
+        if is_complete or await read_control(DocumentReader(replica.require_log())) == control:
             return records
 
 
@@ -187,7 +187,9 @@ async def _read_stored_view(replica: Replica) -> StoredView:
     if replica.log is None:
         return view
     with suppress(*UNAVAILABLE_ERRORS):
-        view.control, view.head = await asyncio.gather(read_control(store), replica.log.confirm_head())
+        view.control, view.head = await asyncio.gather(
+            read_control(DocumentReader(replica.log)), replica.log.confirm_head()
+        )
         names = {DEFAULT_MODEL, *replica.config.models, *view.control.models, *view.control.named_schedules}
         for name in sorted(names.union(view.head.models if view.head else ())):
             view.latest[name] = replica.log.get_channel(Channel.LATEST, name)

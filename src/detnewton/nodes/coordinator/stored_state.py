@@ -23,10 +23,25 @@ from detnewton.nodes.coordinator.records import (
 )
 from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.log import VersionLog
-from detnewton.storage.consensus.store import MAX_OPERATION_COUNT, StoreReader
+from detnewton.storage.consensus.store import MAX_OPERATION_COUNT, StoreEntry, StoreReader
 
 MAX_VISIT_COUNT = 10
 """Aliases are read one by one, and a retrain may return to an earlier id meanwhile, so an id can occur again."""
+
+
+class DocumentReader(StoreReader):
+    """Reads the version log's documents by key."""
+
+    def __init__(self, log: VersionLog) -> None:
+        self._log = log
+
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[StoreEntry | None]:
+        await (self._log.get_next_version() if allow_stale else self._log.confirm_head())
+        documents = self._log.get_documents()
+        return [StoreEntry(key, documents[key], 1) if key in documents else None for key in keys]
+
+    async def get_range(self, prefix: str, **options: object) -> list[StoreEntry]:
+        raise NotImplementedError
 
 
 async def read_control(store: StoreReader) -> ControlState:

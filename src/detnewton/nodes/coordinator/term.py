@@ -18,7 +18,7 @@ from detnewton.nodes.coordinator.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.publications import PublicationCache
 from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
 from detnewton.nodes.coordinator.records import RetrainRecord
-from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.nodes.coordinator.stored_state import DocumentReader, read_queue
 from detnewton.nodes.coordinator.window import CatalogCache
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
@@ -27,7 +27,7 @@ from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.election import Leadership
-from detnewton.storage.consensus.store import Store, StoreError, TransactionTooLargeError, build_operations
+from detnewton.storage.consensus.store import Store, StoreError, TransactionTooLargeError
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ class LeaderTerm:
         is_head_current: bool = False,
     ) -> None:
         self.epoch = leadership.epoch
-        self.store = store
+        self.store = DocumentReader(log)
         self.log = log
         self.queue = queue
         self.changes = ChangeNotifier()
@@ -115,10 +115,8 @@ class LeaderTerm:
     async def save_changes(self) -> None:
         """Save the queue's changes. With none, this still confirms that the term is current."""
         writes = self.queue.take_writes()
-        operations = build_operations(writes)
         async with self._guard_write():
-            if await self.store.transact([self._fence], operations) is None:
-                raise TermEndedError("another replica has become the leader")
+            await self.log.save_documents(writes, self._fence)
 
     async def finish_retrain(self, record: RetrainRecord, outcome: Outcome) -> None:
         """Save an `outcome` that has no version, unless `record` is no longer active. It takes the queue's lock."""

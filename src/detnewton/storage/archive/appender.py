@@ -1,18 +1,17 @@
-"""Saving one version: the blobs on a majority of replicas, then one conditional store transaction."""
+"""Saving one commit: the blobs on a majority of replicas, then one conditional store transaction."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
-
-import msgspec
+from collections.abc import Mapping
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.documents import build_document_blobs
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.follower import Follower
 from detnewton.storage.archive.head import Head
 from detnewton.storage.archive.replication import replicate_blobs
-from detnewton.storage.consensus.store import Condition, Operation, Store, StoreError, Writes, build_operations
+from detnewton.storage.consensus.store import Condition, Store, StoreError, Writes
 
 _OUTCOME_TIMEOUT_SECONDS = 10.0
 _RETRY_INTERVAL_SECONDS = 0.05
@@ -24,50 +23,88 @@ class Appender:
         self._archive = archive
         self._follower = follower
         self._saved_head = Head()
+        self._lock = asyncio.Lock()
 
     async def finish_indexing(self) -> None:
-        """Wait until the follower has advanced to the last version that this replica saved."""
-        if self._follower.head.version < self._saved_head.version:
+        """Wait until the follower has advanced to the last commit that this replica saved."""
+        if self._follower.head.sequence_number < self._saved_head.sequence_number:
             await asyncio.shield(start_task(self._follower.advance_to(self._saved_head)))
+
+    async def confirm_fence(self, fence: Condition) -> None:
+        try:
+            revision = await self._store.transact([fence], [])
+        except StoreError as error:
+            raise HistoryUnavailableError(f"cannot confirm the leadership: {error}") from error
+        if revision is None:
+            raise CommitRejectedError("the change was not saved: this replica is no longer the leader")
 
     async def append_entry(
         self, encoded: EncodedEntry, blobs: Mapping[str, bytes], fence: Condition, writes: Writes
     ) -> None:
-        """Save `encoded`, whose parent is the follower's latest entry."""
-        version = encoded.entry.version
-        operations = build_operations(writes)
-        # The head is taken before the blobs are sent, so that a later collection fails the transaction.
-        while (head := self._follower.head).digest == encoded.entry.parent_digest:
-            await replicate_blobs({**blobs, encoded.digest: encoded.data}, self._archive.local, self._archive.peers)
-            new_head = msgspec.structs.replace(head, version=version, digest=encoded.digest)
-            if await self._transact_with_retries(fence, head, new_head, operations):
-                self._saved_head = new_head
-                start_task(self._follower.advance_to(new_head))
-                return
-            await self._follower.confirm_head()
-            if self._follower.head == head:
-                raise CommitRejectedError(f"version {version} was not saved: this replica is no longer the leader")
+        """Save `encoded`, whose parent is the follower's latest entry, and `writes` in one commit."""
+        version, subject = encoded.entry.version, f"version {encoded.entry.version}"
+        async with self._lock:
+            await self.finish_indexing()
+            while (head := self._follower.head).digest == encoded.entry.parent_digest:
+                successor = head.build_successor(version, encoded.digest)
+                new_head = await self._replicate_commit(successor, {**blobs, encoded.digest: encoded.data}, writes)
+                if await self._move_head(fence, head, new_head, subject):
+                    return
         if self._follower.head.version < version or (await self._archive.read_entry(version)).digest != encoded.digest:
-            raise CommitRejectedError(f"version {version} was not saved: another commit has taken that number")
+            raise CommitRejectedError(f"{subject} was not saved: another commit has taken that number")
 
-    async def _transact_with_retries(
-        self, fence: Condition, head: Head, new_head: Head, operations: Sequence[Operation]
-    ) -> bool:
-        """Repeat the transaction until the store answers. After False, no attempt can be applied any more.
+    async def save_documents(self, writes: Writes, fence: Condition) -> None:
+        """Save `writes` in a commit without a version, and wait until the local disk holds its head."""
+        async with self._lock:
+            await self.finish_indexing()
+            while True:
+                head = self._follower.head
+                new_head = await self._replicate_commit(head.build_successor(head.version, head.digest), {}, writes)
+                is_saved = await self._move_head(fence, head, new_head, "the change")
+                if is_saved or self._follower.head.root_digest == new_head.root_digest:
+                    break
+                if is_saved is None and self._follower.head.sequence_number > new_head.sequence_number:
+                    raise HistoryUnavailableError("the change may or may not be saved: later commits have followed")
+                await self.confirm_fence(fence)
+            await self.finish_indexing()
 
-        A repeat is safe because the transaction falsifies its own condition. An earlier attempt may have been applied.
+    async def _replicate_commit(self, head: Head, version_blobs: Mapping[str, bytes], writes: Writes) -> Head:
+        """Store the blobs of `head`, the successor of the follower's, on a majority. Return it with its root.
+
+        The head is taken before the blobs are sent, so that a later collection fails the transaction.
+        """
+        changes = {name: data for name, data in writes.items() if self._follower.documents.get(name) != data}
+        head, blobs = build_document_blobs(head, self._follower.root, changes)
+        local, peers = self._archive.local, self._archive.peers
+        await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not version_blobs)
+        return head
+
+    async def _move_head(self, fence: Condition, head: Head, new_head: Head, subject: str) -> bool | None:
+        """Return the result of `_transact_with_retries`. Unless it is True, the follower is then beyond `head`."""
+        if is_saved := await self._transact_with_retries(fence, head, new_head, subject):
+            self._saved_head = new_head
+            start_task(self._follower.advance_to(new_head))
+            return True
+        await self._follower.confirm_head()
+        if self._follower.head == head:
+            raise CommitRejectedError(f"{subject} was not saved: this replica is no longer the leader")
+        return is_saved
+
+    async def _transact_with_retries(self, fence: Condition, head: Head, new_head: Head, subject: str) -> bool | None:
+        """Repeat the transaction until the store answers. After that, no attempt can be applied any more.
+
+        A repeat is safe because the transaction falsifies its own condition. Return whether it was applied, or None
+        if the last attempt was not and an earlier one may have been.
         """
         deadline = asyncio.get_running_loop().time() + _OUTCOME_TIMEOUT_SECONDS
+        earlier_result: bool | None = False
         while True:
             try:
-                revision = await self._store.transact(
-                    [fence, head.build_condition()], [new_head.build_put(), *operations]
-                )
+                revision = await self._store.transact([fence, head.build_condition()], [new_head.build_put()])
             except StoreError as error:
                 if asyncio.get_running_loop().time() > deadline:
-                    raise HistoryUnavailableError(
-                        f"version {new_head.version} may or may not be saved: {error}"
-                    ) from error
+                    raise HistoryUnavailableError(f"{subject} may or may not be saved: {error}") from error
+                earlier_result = None
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
             else:
-                return revision is not None
+                return revision is not None or earlier_result

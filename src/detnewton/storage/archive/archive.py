@@ -9,11 +9,12 @@ from typing import TypeVar
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
+from detnewton.storage.archive.documents import Root, decode_root
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.head import Head
 from detnewton.storage.archive.local import LocalArchive
 from detnewton.storage.archive.peer import PeerArchive
-from detnewton.storage.archive.schedules import ScheduleCopy
 
 logger = logging.getLogger(__name__)
 
@@ -92,28 +93,51 @@ class Archive:
             raise HistoryUnavailableError(f"no reachable replica has the entry of version {version}")
         return EncodedEntry.decode_bytes(data, f"the entry of version {version}")
 
-    async def copy_entries(self, peer: PeerArchive, *, is_catch_up: bool = False) -> None:
-        """Extend the index with every entry that `peer` has indexed, and adopt its schedules if they are newer.
+    async def read_root(self, head: Head) -> Root:
+        if head.root_digest is None:
+            return Root()
+        return decode_root((await self.read_document_blobs({head.root_digest}))[head.root_digest])
 
-        In a catch-up, those of a peer that is ahead are newer: the local `save_count` may precede a restore.
-        """
-        while True:
-            state = self.index.state
-            page, schedules = await peer.fetch_page(state.version + 1)
-            if schedules is not None and (
-                page[0].entry.parent_digest == state.digest if page else await self._is_comparable(peer, schedules)
-            ):
-                await self.local.run_write(partial(self.index.adopt_schedules, schedules, is_catch_up and bool(page)))
-            if not page:
-                return
-            await self.local.run_write(partial(self.index.append_entries, page))
+    async def read_document_blobs(self, digests: set[str]) -> dict[str, bytes]:
+        """Return roots or documents by digest, once each is intact on the local disk."""
+        blobs = await asyncio.to_thread(self.index.blobs.read_intact_blobs, digests) if digests else {}
+        missing_digests = sorted(digests - blobs.keys())
+        for start in range(0, len(missing_digests), _DOWNLOAD_COUNT):
+            batch = missing_digests[start : start + _DOWNLOAD_COUNT]
+            results = await asyncio.gather(*map(self._fetch_blob, batch))
+            if fetched := {digest: data for digest, data in zip(batch, results, strict=True) if data is not None}:
+                await self.local.store_blobs(fetched, is_upload=False, uses_reserve=True)
+            blobs |= fetched
+            if lost_digests := set(batch) - fetched.keys():
+                raise HistoryUnavailableError(
+                    f"{self.index.blobs.get_path(min(lost_digests))}, a part of the control state, is missing or "
+                    "altered, and no reachable replica has it. If none has, rebuild from `backup --skip-damaged`"
+                )
+        return blobs
 
-    async def _is_comparable(self, peer: PeerArchive, schedules: ScheduleCopy) -> bool:
-        """The peer's head must be on this chain. If it is behind, its `save_count` may precede a restore."""
-        state, local = await peer.fetch_state(), self.index.schedules
-        if state.version < self.index.state.version and local is not None and schedules.revision <= local.revision:
-            return False
-        return await asyncio.to_thread(self.index.find_known_digest, state.version) == (state.version, state.digest)
+    async def copy_history(self, peer: PeerArchive, cluster_id: str | None) -> None:
+        """Copy the entries, the head and the documents of `peer`, if it is of `cluster_id`."""
+        state, own_head = await peer.fetch_state(), self.index.state.head
+        if state.head.is_foreign_to(cluster_id):
+            return
+        is_ahead = state.head.sequence_number > own_head.sequence_number
+        has_documents = own_head.root_digest is not None
+        if is_ahead:
+            digests = set((await self.read_root(state.head)).documents.values())
+            await self.read_document_blobs(await asyncio.to_thread(self.index.blobs.select_absent, digests))
+            has_documents = bool(digests)
+        if not has_documents and state.head.sequence_number >= max(own_head.sequence_number, 1):
+            await self._copy_legacy_schedules(peer, replaces_own=is_ahead)
+        head = state.head if is_ahead else None
+        while (version := self.index.state.version) < state.version and (page := await peer.fetch_page(version + 1)):
+            await self.local.run_write(partial(self.index.append_entries, page[: state.version - version], head))
+        if is_ahead:
+            await self.local.run_write(partial(self.index.append_entries, [], head))
+
+    async def _copy_legacy_schedules(self, peer: PeerArchive, replaces_own: bool) -> None:
+        is_required = replaces_own or await asyncio.to_thread(self.index.read_legacy_schedules) is None
+        if is_required and (data := await peer.fetch_legacy_schedules()):
+            await self.local.run_write(partial(self.index.write_legacy_schedules, data))
 
     async def copy_blobs(self, peer: PeerArchive, digests: set[str]) -> None:
         """Store those of `digests` that are absent here and intact on `peer`."""
@@ -143,7 +167,7 @@ class Archive:
             entries: dict[int, EncodedEntry] = {}
             for first_version in sorted({version, known_version, known_version + 1}):
                 if first_version not in entries:
-                    entries |= {item.entry.version: item for item in (await peer.fetch_page(first_version))[0]}
+                    entries |= {item.entry.version: item for item in await peer.fetch_page(first_version)}
                 if version not in entries:
                     return None
                 if any(known_digest in (item.digest, item.entry.parent_digest) for item in entries.values()):

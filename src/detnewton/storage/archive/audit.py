@@ -10,10 +10,18 @@ import msgspec
 from detnewton.errors import AuditError
 from detnewton.storage.archive.audit_chain import check_entry, check_equal
 from detnewton.storage.archive.audit_replay import replay_versions
+from detnewton.storage.archive.documents import Root, decode_root
 from detnewton.storage.archive.entry import EncodedEntry, Entry
 from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.offline import is_required, iterate_chain, open_indexes, read_blob, read_schedules
+from detnewton.storage.archive.offline import (
+    is_required,
+    iterate_chain,
+    open_indexes,
+    read_blob,
+    read_document_blobs,
+    read_legacy_schedules,
+)
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +66,8 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         elif entry.record_digest is not None:
             expired_count += 1
         parent = entry
+    for index in indexes:
+        _check_documents(index)
     _verify_blob_files(indexes, versions_by_digest)
     version_count = indexes[0].state.version
     return AuditReport(
@@ -86,7 +96,6 @@ def _check_replica_copy(index: VersionIndex, expected: EncodedEntry) -> None:
         raise AuditError(f"version {version} violates P2: {index.get_entry_path(version)} differs from another replica")
     if version == index.state.version:
         check_equal(version, f"the digest in {index.state_path}", index.state.digest, digest)
-        read_schedules(index, entry)
         if index.replica_list_path.exists():
             index.read_replica_list()
     if (source := entry.source_version) is not None and not 0 < index.read_republished_version(source) <= version:
@@ -97,6 +106,27 @@ def _check_replica_copy(index: VersionIndex, expected: EncodedEntry) -> None:
         for blob_digest in sorted(entry.get_blob_digests() - index.state.lost_digests):
             if not index.blobs.has_blob(blob_digest) and is_required(index, version):
                 raise AuditError(f"version {version}: {index.blobs.get_path(blob_digest)} is missing")
+
+
+def _check_documents(index: VersionIndex) -> None:
+    """Check that the replica holds the documents of its head, and that their root belongs to that head."""
+    head, blobs = index.state.head, None
+    while blobs is None:
+        try:
+            blobs = read_document_blobs([index], head)
+        except CorruptFileError:
+            previous_head, head = head, index.read_state().head
+            if head == previous_head:
+                raise
+    root = Root()
+    if head.root_digest is not None:
+        root = decode_root(blobs[head.root_digest])
+        expected_head = msgspec.structs.replace(root.head, root_digest=head.root_digest)
+        check_equal(head.version, f"the head in {index.state_path}", head, expected_head)
+    if head.version > 0:
+        check_equal(head.version, "the head's digest", head.digest, index.read_entry(head.version).digest)
+    if not root.documents:
+        read_legacy_schedules(index)
 
 
 def _check_blobs_exist(indexes: Sequence[VersionIndex], entry: Entry) -> None:

@@ -68,8 +68,10 @@ def _check_renewal(entry: Entry, read_entry: Callable[[int], Entry]) -> None:
 
 
 def _check_placeholder(entry: Entry, parent: Entry | None) -> None:
-    """It may only mark blobs as lost."""
-    if parent is not None:
+    """It may only remove its model, or mark blobs as lost."""
+    if parent is not None and entry.is_removal:
+        parent = msgspec.structs.replace(parent, models=parent.models | {entry.model_name: ModelState()})
+    elif parent is not None:
         lost_digests = parent.get_blob_digests() - entry.get_blob_digests()
         models = {name: state.mark_lost_blobs(lost_digests) for name, state in parent.models.items()}
         parent = msgspec.structs.replace(parent, models=models)

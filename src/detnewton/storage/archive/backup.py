@@ -11,10 +11,9 @@ from detnewton.errors import InputError
 from detnewton.files import create_directory, sync_path
 from detnewton.storage.archive.entry import EncodedEntry, build_placeholder_entry, build_republish_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
-from detnewton.storage.archive.history_copy import OPTION_HINT, HistoryCopy, append_in_batches
+from detnewton.storage.archive.history_copy import OPTION_HINT, HistoryCopy, append_in_batches, start_new_cluster
 from detnewton.storage.archive.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.storage.archive.offline import open_indexes
-from detnewton.storage.archive.schedules import ScheduleCopy
 from detnewton.storage.archive.staleness import check_sources_current
 
 MAX_VERSION_GAP = 100_000
@@ -70,9 +69,9 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
-        target.adopt_schedules(ScheduleCopy())
-        if minimum_version != target.state.version or copy.may_lack_publication:
+        if target.state.version and (minimum_version != target.state.version or copy.may_lack_publication):
             append_in_batches(target, _build_gap_entries(target, minimum_version, copy.may_lack_publication))
+        start_new_cluster(target, target.state.head, target.read_root(target.state.head), minimum_version)
         target.update_state(is_authoritative=True)
         return _build_report(target, omissions)
 

@@ -7,10 +7,13 @@ import re
 import shutil
 import threading
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from detnewton.files import sync_path
 from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.files import (
     DIGEST_PATTERN,
     Buffer,
@@ -19,6 +22,8 @@ from detnewton.storage.archive.files import (
     read_file,
     write_temporary_file,
 )
+
+_SYNC_THREAD_COUNT = 16
 
 
 def verify_chunks(chunks: Iterable[Buffer], expected_digest: str, source: object) -> Iterator[Buffer]:
@@ -74,6 +79,13 @@ class BlobDirectory:
         check_digest(compute_digest(data), digest, self.get_path(digest))
         return data
 
+    def read_intact_blobs(self, digests: Iterable[str]) -> dict[str, bytes]:
+        blobs = {}
+        for digest in digests:
+            with suppress(CorruptFileError):
+                blobs[digest] = self.read_blob(digest)
+        return blobs
+
     def verify_blob(self, digest: str) -> None:
         """Check a blob in constant memory. An absent blob passes: retention may have deleted it."""
         path = self.get_path(digest)
@@ -86,12 +98,24 @@ class BlobDirectory:
             raise convert_read_error(path, error) from error
 
     def write_blobs(self, chunks_by_digest: Mapping[str, Iterable[Buffer]]) -> None:
-        """Store blobs durably, in order, without hashing them. An existing copy is replaced: it may be corrupt."""
-        for digest, chunks in chunks_by_digest.items():
-            with write_temporary_file(self._temporary_directory, chunks) as temporary_path, self._lock:
-                temporary_path.replace(self.get_path(digest))
-                self._recently_written.add(digest)
+        """Store blobs durably, without hashing them. An existing copy is replaced: it may be corrupt.
+
+        The chunks are consumed in order. The fsyncs run concurrently, so that a further small blob adds no latency.
+        """
+        with ExitStack() as files, ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
+            installations = []
+            for digest, chunks in chunks_by_digest.items():
+                path = files.enter_context(write_temporary_file(self._temporary_directory, chunks, is_synced=False))
+                installations.append(executor.submit(self._install_file, path, digest))
+            for installation in installations:
+                installation.result()
         sync_path(self.path)
+
+    def _install_file(self, temporary_path: Path, digest: str) -> None:
+        sync_path(temporary_path)
+        with self._lock:
+            temporary_path.replace(self.get_path(digest))
+            self._recently_written.add(digest)
 
     def begin_collection(self) -> set[str]:
         """Return the blobs that were not written since the previous call."""

@@ -1,4 +1,4 @@
-"""Expiry of old records, and deletion of the blobs that no retained version needs."""
+"""Expiry of old records, and deletion of the blobs that neither the head nor a retained version needs."""
 
 import asyncio
 import time
@@ -8,8 +8,10 @@ import msgspec
 
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.documents import collect_document_digests, select_written_until
+from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.follower import Follower
-from detnewton.storage.archive.head import replace_head
+from detnewton.storage.archive.head import Head, replace_head
 from detnewton.storage.archive.retention import collect_digests, find_expired_version, scan_versions
 from detnewton.storage.consensus.store import Store
 
@@ -53,6 +55,7 @@ class GarbageCollector:
         if self._local.get_superseded_digests():
             await self._follower.confirm_head()  # The earlier upload may have been committed.
         digests, latest = self._local.get_superseded_digests(), self._follower.latest
+        digests -= collect_document_digests(self._follower.head, self._follower.root)
         # A slow replica can receive the upload of a version after its commit.
         if digests - (
             {latest.digest, latest.entry.record_digest, *latest.entry.get_blob_digests()} if latest else set()
@@ -66,6 +69,7 @@ class GarbageCollector:
         blobs = self._index.blobs
         candidates = await asyncio.to_thread(blobs.begin_collection)
         await self._follower.confirm_head()
+        candidates -= await self._local.run_write(partial(self._delete_superseded_documents, candidates))
         await self._local.run_write(self._expire_records)
         garbage = self._select_garbage(await self._select_unreferenced(candidates))
         if garbage and await self._fail_commits_in_flight():
@@ -73,6 +77,19 @@ class GarbageCollector:
         remaining_digests = await asyncio.to_thread(blobs.list_digests)
         self._forget_obsolete(garbage - remaining_digests)
         self.record_bytes = await asyncio.to_thread(lambda: sum(map(blobs.get_size, remaining_digests)))
+
+    def _delete_superseded_documents(self, candidates: set[str]) -> set[str]:
+        """Return the deleted digests. No commit can write them again, so none that is in flight has to fail."""
+        head, blobs = self._index.state.head, self._index.blobs
+        digests = select_written_until(blobs, self._exclude_documents(candidates, head), head.sequence_number)
+        blobs.collect_blobs(digests)
+        return digests
+
+    def _exclude_documents(self, digests: set[str], head: Head) -> set[str]:
+        try:
+            return digests - self._index.read_document_digests(head)
+        except CorruptFileError:
+            return set()
 
     def _expire_records(self) -> None:
         versions = scan_versions(self._index, range(self._expired_version + 1, self._index.state.version + 1)).versions
@@ -93,6 +110,7 @@ class GarbageCollector:
         }
 
     async def _select_unreferenced(self, digests: set[str]) -> set[str]:
+        digests = await asyncio.to_thread(self._exclude_documents, digests, self._index.state.head)
         retained = await asyncio.to_thread(scan_versions, self._index, self._index.state.get_retained_versions())
         return set() if retained.unreadable_versions else digests - collect_digests(retained.versions)
 

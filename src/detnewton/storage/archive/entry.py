@@ -16,8 +16,10 @@ from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormat
 from detnewton.storage.archive.files import Digest, Document
 from detnewton.storage.archive.migration import migrate_version_1_entry
 
-ENTRY_FORMAT_VERSION = 4
+ENTRY_FORMAT_VERSION = 5
 """Version 3 has more values than version 2. Version 4 adds partial entries, placeholders, lost blobs and versions."""
+FIRST_FORMAT_WITH_ROOT = 5
+"""From this format on, a root of documents is committed with each entry, and an entry can remove a model."""
 
 
 class Channel(enum.StrEnum):
@@ -93,6 +95,8 @@ class Entry(Document, frozen=True, kw_only=True):
     """The round after a publication, or a placeholder. It moves no channel, and is not listed."""
     is_lost: bool = False
     """A placeholder for an entry that was damaged on the disk from which a backup was taken."""
+    is_removal: bool = False
+    """A placeholder after which its model has no channels or checkpoints."""
     is_partial: bool = False
     """`models` lacks the other models, whose states are those of the parent. See `resolve_entry`."""
     models: dict[str, ModelState]
@@ -208,7 +212,7 @@ def _encode_child(entry: Entry, parent: EncodedEntry | None) -> EncodedEntry:
 
     With N models, only every Nth entry stores all states, so that the mean size of an entry does not depend on N.
     """
-    if parent is None or entry.version % len(entry.models) == 0:
+    if parent is None or entry.model_name not in entry.models or entry.version % len(entry.models) == 0:
         return EncodedEntry.encode_entry(entry)
     partial = replace(entry, is_partial=True, models={entry.model_name: entry.get_state(entry.model_name)})
     return EncodedEntry.encode_entry(partial).merge_parent(parent.entry)
@@ -313,6 +317,7 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
         is_candidate=False,
         is_renewal=True,
         is_lost=False,
+        is_removal=False,
         is_partial=False,
         models=parent.entry.models if parent else {},
         source_version=None,
@@ -326,3 +331,11 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
 
 def build_placeholder_entry(parent: EncodedEntry) -> EncodedEntry:
     return _encode_child(build_empty_entry(parent.entry, parent), parent)
+
+
+def build_removal_entry(model_name: str, parent: EncodedEntry, committed_at: float) -> EncodedEntry:
+    models = {name: state for name, state in parent.entry.models.items() if name != model_name}
+    entry = build_empty_entry(parent.entry, parent)
+    return _encode_child(
+        replace(entry, committed_at=committed_at, model_name=model_name, is_removal=True, models=models), parent
+    )

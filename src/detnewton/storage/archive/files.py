@@ -29,13 +29,15 @@ class Document(msgspec.Struct, frozen=True, kw_only=True):
 DocumentT = TypeVar("DocumentT", bound=Document)
 
 
-def decode_document(data: bytes, document_type: type[DocumentT], source: object) -> DocumentT:
+def decode_document(
+    data: bytes, document_type: type[DocumentT], source: object, max_format_version: int = FORMAT_VERSION
+) -> DocumentT:
     """Decode `data`, naming `source` in errors."""
     try:
         format_version = msgspec.json.decode(data, type=Document).format_version
-        if format_version != FORMAT_VERSION:
+        if not 1 <= format_version <= max_format_version:
             raise UnsupportedFormatError(
-                f"{source} has format version {format_version}; this release reads format version {FORMAT_VERSION}"
+                f"{source} has format version {format_version}; this release reads none above {max_format_version}"
             )
         return msgspec.json.decode(data, type=document_type)
     except msgspec.DecodeError as error:
@@ -43,13 +45,14 @@ def decode_document(data: bytes, document_type: type[DocumentT], source: object)
 
 
 @contextmanager
-def write_temporary_file(directory: Path, chunks: Iterable[Buffer]) -> Iterator[Path]:
-    """Yield a fsynced file in `directory` that holds `chunks`. It is removed on exit unless it was renamed."""
+def write_temporary_file(directory: Path, chunks: Iterable[Buffer], *, is_synced: bool = True) -> Iterator[Path]:
+    """Yield a file in `directory` that holds `chunks`. It is removed on exit unless it was renamed."""
     path = directory / uuid.uuid4().hex
     try:
         with path.open("xb") as file:
             file.writelines(chunks)
-        sync_path(path)
+        if is_synced:
+            sync_path(path)
         yield path
     finally:
         path.unlink(missing_ok=True)

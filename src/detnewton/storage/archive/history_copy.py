@@ -1,16 +1,28 @@
 """Copies the histories of running or stopped replicas into one index that holds everything a restore needs."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 
+import msgspec
+
 from detnewton.errors import InputError
+from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive.documents import Root, build_document_blobs
 from detnewton.storage.archive.entry import EncodedEntry, Entry, resolve_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.head import Head
 from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.offline import find_blob, iterate_stored_entries, read_blob, read_entry, read_schedules
+from detnewton.storage.archive.offline import (
+    find_blob,
+    iterate_stored_entries,
+    read_blob,
+    read_document_blobs,
+    read_entry,
+    read_legacy_schedules,
+)
 from detnewton.storage.archive.salvage import salvage_chain
-from detnewton.storage.archive.schedules import ScheduleCopy
 
 _BATCH_LENGTH = 200
 _MAX_ATTEMPT_COUNT = 100
@@ -27,6 +39,18 @@ def append_in_batches(target: VersionIndex, entries: Iterable[EncodedEntry]) -> 
         target.append_entries(batch)
 
 
+def start_new_cluster(target: VersionIndex, source_head: Head, root: Root, *arguments: int) -> None:
+    """Commit the chain of `target` and the documents of `root` under a `cluster_id` that depends only on the inputs."""
+    head = source_head.build_successor(target.state.version, target.state.digest)
+    identity = [head.cluster_id, head.sequence_number, head.digest, root.documents, arguments]
+    head = msgspec.structs.replace(head, cluster_id=compute_digest(msgspec.json.encode(identity))[:16])
+    head, blobs = build_document_blobs(head, root, {})
+    target.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
+    target.update_state(head=head)
+    if source_head.root_digest is not None:
+        target.blobs.get_path(source_head.root_digest).unlink(missing_ok=True)
+
+
 def _build_divergence_error(source: VersionIndex, other: VersionIndex, version: int) -> InputError:
     return InputError(
         f"{source.path} and {other.path} hold different histories at version {version}; "
@@ -37,7 +61,8 @@ def _build_divergence_error(source: VersionIndex, other: VersionIndex, version: 
 class HistoryCopy:
     """Unless `skips_damaged`, `run` raises `CorruptFileError` if no source has a retained blob or the schedules.
 
-    So it does for an entry unless `skips_entries`, which alone can make the copy's chain differ from the sources'.
+    So it does for an entry or a document unless `skips_entries`, which alone can make the copy's head differ from the
+    sources'. Such a copy gets a new `cluster_id`.
     """
 
     def __init__(
@@ -51,16 +76,29 @@ class HistoryCopy:
         self._target = target
         self._skips_damaged = skips_damaged
         self._skips_entries = skips_entries
-        self._expired_version = min(source.state.expired_version for source in sources if source.state.version > 0)
+        self._expired_version = min((item.state.expired_version for item in sources if item.state.version), default=0)
         self._lost_digests = frozenset[str]().union(*(source.state.lost_digests for source in sources))
         self._damaged_version = 0
 
     def run(self) -> list[str]:
         """Return what the copy lacks, and what follows from that after a restore."""
         self._check_known_heads()
-        # The schedules are read early, so that `drop_firings_after` drops as few as possible.
-        chosen = self._copy_newest_blobs()
-        has_schedules = chosen is not None and self._copy_schedules(chosen)
+        root = self._copy_head_blobs()
+        head = self._sources[0].state.head
+        omissions = self._copy_versions() if self._sources[0].state.version else []
+        if root is None:
+            omissions.append(
+                "the control state is lost: queued retrains, verdicts and the schedules that were set through the API"
+            )
+        elif not root.documents and not self._copy_legacy_schedules():
+            omissions.append("the schedules that were set through the API are unknown: the configured ones will apply")
+        if root is None or self._has_skipped_entry:
+            start_new_cluster(self._target, head, root or Root())
+        else:
+            self._target.append_entries([], head)
+        return omissions
+
+    def _copy_versions(self) -> list[str]:
         append_in_batches(self._target, map(self._copy_version, salvage_chain(self._iterate_entries())))
         newest = self._target.read_resolved_entry(self._target.state.version).entry
         omissions = []
@@ -71,8 +109,6 @@ class HistoryCopy:
                 f"the entries of these versions are lost: {', '.join(map(str, self._lost_versions))}. "
                 "Each model is as its other entries left it, so check which one is published"
             )
-        if not (has_schedules or self._copy_schedules(newest)):
-            omissions.append("the schedules that were set through the API are unknown: the configured ones will apply")
         self._target.expire_records(max(self._expired_version, self._damaged_version))
         lost_digests = self._lost_digests | (newest.get_blob_digests() if self._skips_damaged else set())
         self._target.update_state(lost_digests=frozenset(self._target.blobs.select_absent(lost_digests)))
@@ -84,20 +120,50 @@ class HistoryCopy:
                 omissions.append(f"model {name!r} lacks its gate's baseline: its next retrain may need an override")
         return omissions
 
-    def _copy_newest_blobs(self) -> Entry | None:
-        """Choose the last version of the copy. Its blobs come first, because they can expire once it has a child."""
+    def _copy_head_blobs(self) -> Root | None:
+        """Put the source with the newest head first, and copy the blobs that a running replica deletes soonest.
+
+        Return the root of that head, or None if its documents were skipped.
+        """
         for _ in range(_MAX_ATTEMPT_COUNT):
-            self._sources.sort(key=lambda source: -source.state.version)
-            read_stored_entry = partial(read_entry, self._sources)
+            self._sources.sort(key=lambda source: (-source.state.version, -source.state.head.sequence_number))
+            root = None
             try:
-                newest = resolve_entry(read_stored_entry(self._sources[0].state.version), read_stored_entry).entry
-            except CorruptFileError:  # The copy of the chain skips that entry or raises.
-                return None
-            if self._copy_blobs(newest):
-                return newest
-            for source in self._sources:
-                source.state = source.read_state()
+                root = self._copy_documents()
+            except CorruptFileError as error:
+                if self._reload_states():
+                    continue
+                if not self._skips_entries:
+                    raise CorruptFileError(f"{error}; {_ENTRY_HINT}") from error
+            if self._copy_newest_version():
+                return root
+            self._reload_states()
         raise HistoryUnavailableError(f"the newest records expired during each of {_MAX_ATTEMPT_COUNT} attempts")
+
+    def _reload_states(self) -> bool:
+        """Return whether the head of the first source has changed."""
+        head = self._sources[0].state.head
+        for source in self._sources:
+            with suppress(CorruptFileError):
+                source.state = source.read_state()
+        return self._sources[0].state.head != head
+
+    def _copy_documents(self) -> Root:
+        path, state = self._sources[0].path, self._sources[0].state
+        if state.head.version != state.version:
+            raise CorruptFileError(f"{path} lacks the control state of version {state.version}")
+        blobs = read_document_blobs(self._sources, state.head)
+        self._target.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
+        return self._target.read_root(state.head)
+
+    def _copy_newest_version(self) -> bool:
+        """Return False if its blobs have expired."""
+        read_stored_entry = partial(read_entry, self._sources)
+        try:
+            newest = resolve_entry(read_stored_entry(self._sources[0].state.version), read_stored_entry).entry
+        except CorruptFileError:  # There is no version, or the copy of the chain skips that entry or raises.
+            return True
+        return self._copy_blobs(newest)
 
     def _iterate_entries(self) -> Iterator[EncodedEntry | None]:
         try:
@@ -110,22 +176,21 @@ class HistoryCopy:
         except CorruptFileError as error:
             raise CorruptFileError(f"{error}; {_ENTRY_HINT}") from error
 
-    def _copy_schedules(self, newest: Entry) -> bool:
-        """Return whether they are known. Only a source that has `newest` has every change that precedes it."""
-        copies, failures = [], []
+    def _copy_legacy_schedules(self) -> bool:
+        """Return whether they are known. Only a source with the last version has every change that precedes it."""
+        failures, newest = [], self._sources[0].state
         for source in self._sources:
-            if source.state.version == newest.version:
-                try:
-                    copies.append(read_schedules(source, newest))
-                except CorruptFileError as error:
-                    failures.append(error)
-        if not copies and not self._skips_damaged:
+            try:
+                if source.state.version == newest.version and (data := read_legacy_schedules(source)):
+                    self._target.write_legacy_schedules(data)
+                    return True
+            except CorruptFileError as error:
+                failures.append(error)
+        if failures and not self._skips_damaged:
             raise CorruptFileError(f"{failures[0]}; {OPTION_HINT}")
-        if not copies:
-            self._target.write_schedules(ScheduleCopy())
-        for schedules in filter(None, copies):
-            self._target.adopt_schedules(schedules.drop_firings_after(newest.version))
-        return any(copies)
+        if failures:
+            self._target.write_legacy_schedules(b"{}")
+        return not failures and newest.head.root_digest is not None
 
     def _check_same_history(self, encoded: EncodedEntry) -> None:
         version = encoded.entry.version

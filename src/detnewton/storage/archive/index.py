@@ -14,7 +14,8 @@ import msgspec
 from detnewton.files import create_directory, sync_path
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive.blobs import BlobDirectory
-from detnewton.storage.archive.entry import EncodedEntry, Entry, resolve_entry
+from detnewton.storage.archive.documents import Root, collect_document_digests, decode_root, find_heads
+from detnewton.storage.archive.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.files import (
     Digest,
@@ -23,14 +24,15 @@ from detnewton.storage.archive.files import (
     read_checksummed_file,
     write_checksummed_file,
 )
+from detnewton.storage.archive.head import Head, build_legacy_head
 from detnewton.storage.archive.replica_list import ReplicaList
-from detnewton.storage.archive.schedules import ScheduleCopy
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 HISTORY_DIRECTORY_NAME = "history"
+_STATE_FORMAT_VERSION = 2
 _WRITE_THREAD_COUNT = 16
 """Concurrent fsyncs share the file system's commits, which shortens the catch-up of an empty replica."""
 
@@ -38,6 +40,9 @@ _WRITE_THREAD_COUNT = 16
 class IndexState(Document, frozen=True, kw_only=True):
     """What a replica claims to hold. It is written after the files that it covers, and before any is deleted."""
 
+    format_version: int = _STATE_FORMAT_VERSION
+    head: Head = Head()
+    """The newest confirmed head whose documents the replica holds. It is below `version` only during a catch-up."""
     version: int = 0
     """The replica holds the entries of versions 1 to `version`, all known to be committed."""
     digest: Digest | None = None
@@ -70,8 +75,6 @@ class VersionIndex:
         self._temporary_directory = self.path / "incoming"
         self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
         self.state = state or IndexState()
-        self.schedules: ScheduleCopy | None = None
-        """None if the file is absent or corrupt, or the index is not open for writing."""
         self._replica_list: ReplicaList | None = None
         self._lock = threading.RLock()
 
@@ -83,7 +86,16 @@ class VersionIndex:
         return self.versions_path / f"{version:012d}"
 
     def read_state(self) -> IndexState:
-        return decode_document(read_checksummed_file(self.state_path), IndexState, self.state_path)
+        data = read_checksummed_file(self.state_path)
+        state = decode_document(data, IndexState, self.state_path, _STATE_FORMAT_VERSION)
+        head = build_legacy_head(state.version, state.digest) if state.format_version == 1 else state.head
+        return msgspec.structs.replace(state, format_version=_STATE_FORMAT_VERSION, head=head)
+
+    def read_root(self, head: Head) -> Root:
+        return decode_root(self.blobs.read_blob(head.root_digest)) if head.root_digest else Root()
+
+    def read_document_digests(self, head: Head) -> set[str]:
+        return collect_document_digests(head, self.read_root(head))
 
     def read_expired_version(self) -> int:
         """Return the current value of a replica that may be running, or the loaded one if its state is corrupt."""
@@ -91,8 +103,11 @@ class VersionIndex:
             return self.read_state().expired_version
         return self.state.expired_version
 
-    def read_schedules(self) -> ScheduleCopy:
-        return decode_document(read_checksummed_file(self.schedules_path), ScheduleCopy, self.schedules_path)
+    def read_legacy_schedules(self) -> bytes | None:
+        """Return the content of the file `schedules` of a release before 0.5.0, or None if it is absent or corrupt."""
+        with suppress(CorruptFileError):
+            return read_checksummed_file(self.schedules_path)
+        return None
 
     def read_replica_list(self) -> ReplicaList:
         return decode_document(read_checksummed_file(self.replica_list_path), ReplicaList, self.replica_list_path)
@@ -138,13 +153,22 @@ class VersionIndex:
                 state = self.read_state()
             except CorruptFileError as error:
                 logger.warning("rebuilding the index state: %s", error)
-        return self._find_trailing_entries(state)
+        return self._recover_head(self._find_trailing_entries(state))
+
+    def _recover_head(self, state: IndexState) -> IndexState:
+        """Give `state` a head at its last entry. The oldest root that names a committed entry is committed too."""
+        if state.head.version == state.version:
+            return state
+        if heads := find_heads(self.blobs, state.digest):
+            return msgspec.structs.replace(state, head=heads[0])
+        with suppress(CorruptFileError):
+            if self.read_entry(state.version).entry.format_version < FIRST_FORMAT_WITH_ROOT:
+                return msgspec.structs.replace(state, head=build_legacy_head(state.version, state.digest))
+        return state
 
     def open_for_writing(self) -> None:
         """Create the directory or recover it after a crash."""
         state = self.recover_state()
-        with suppress(CorruptFileError):
-            self.schedules = self.read_schedules()
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
@@ -155,27 +179,52 @@ class VersionIndex:
         except OSError as error:
             logger.warning("cannot write %s: %s", self.state_path, error)
 
-    def append_entries(self, entries: Sequence[EncodedEntry]) -> None:
-        """Add consecutive committed entries. Those that the index already holds are skipped."""
+    def append_entries(self, entries: Sequence[EncodedEntry], head: Head | None = None) -> None:
+        """Add consecutive committed entries. Those that the index already holds are skipped.
+
+        The same write stores the confirmed `head`, whose documents must be on disk, if it is newer and the chain
+        reaches it.
+        """
         with self._lock:
             state = self.state
+            if head is not None:
+                self.check_same_cluster(head)
             new_entries = [encoded for encoded in entries if encoded.entry.version > state.version]
-            if not new_entries:
-                return
             for encoded in new_entries:
                 state = self._extend_state(state, encoded)
-            self.record_outcomes([encoded.entry for encoded in new_entries])
-            _write_concurrently(self._write_entry, new_entries)
-            sync_path(self.versions_path)
-            self._write_state(state)
+            if head is not None and head.sequence_number > state.head.sequence_number and head.version <= state.version:
+                self._check_on_chain(head, new_entries)
+                state = msgspec.structs.replace(state, head=msgspec.structs.replace(head, collection_count=0))
+            if new_entries:
+                self.record_outcomes([encoded.entry for encoded in new_entries])
+                _write_concurrently(self._write_entry, new_entries)
+                sync_path(self.versions_path)
+            if state != self.state:
+                self._write_state(state)
         for encoded in new_entries:
             self.blobs.get_path(encoded.digest).unlink(missing_ok=True)
 
-    def write_schedules(self, schedules: ScheduleCopy) -> None:
-        with self._lock:
-            write_checksummed_file(self.schedules_path, msgspec.json.encode(schedules), self._temporary_directory)
-            sync_path(self.path)
-            self.schedules = schedules
+    def check_same_cluster(self, head: Head) -> None:
+        if head.is_foreign_to(self.state.head.committed_cluster_id):
+            raise HistoryUnavailableError(
+                f"{self.path} has cluster_id {self.state.head.cluster_id}, but the deployment has {head.cluster_id}: "
+                "a restore separates them. To join the deployment, start with an empty data directory"
+            )
+
+    def _check_on_chain(self, head: Head, new_entries: Sequence[EncodedEntry]) -> None:
+        digests = {self.state.version: self.state.digest} | {item.entry.version: item.digest for item in new_entries}
+        if head.version not in digests and head.version >= self.state.head.version:
+            with suppress(CorruptFileError):
+                digests[head.version] = self.read_entry(head.version + 1).entry.parent_digest
+        if (head.version, head.digest) not in digests.items():
+            raise HistoryUnavailableError(
+                f"the history diverges: commit {head.sequence_number} has version {head.version} with digest "
+                f"{head.digest}, which does not continue {self.path}"
+            )
+
+    def write_legacy_schedules(self, data: bytes) -> None:
+        write_checksummed_file(self.schedules_path, data, self._temporary_directory)
+        sync_path(self.path)
 
     def write_replica_list(self, replicas: ReplicaList) -> None:
         """After a failure, `repair_metadata` writes it."""
@@ -184,27 +233,16 @@ class VersionIndex:
             write_checksummed_file(self.replica_list_path, msgspec.json.encode(replicas), self._temporary_directory)
             sync_path(self.path)
 
-    def adopt_schedules(self, schedules: ScheduleCopy, is_ahead: bool = False) -> None:
-        """Store another replica's copy if it is newer. If that `is_ahead` in versions, only a revision outweighs it."""
-        with self._lock:
-            local = self.schedules
-            if local is None or schedules.is_newer_than(local) or (is_ahead and schedules.revision >= local.revision):
-                self.write_schedules(schedules)
-
     def repair_metadata(self) -> None:
-        """Rewrite the files `state`, `schedules` and `replicas` from memory if one of them is corrupt."""
+        """Rewrite the files `state` and `replicas` from memory if one of them is corrupt."""
         with self._lock:
             try:
                 self.read_state()
-                if self.schedules is not None:
-                    self.read_schedules()
                 if self._replica_list is not None and self.read_replica_list() != self._replica_list:
                     self.write_replica_list(self._replica_list)
             except CorruptFileError as error:
                 logger.warning("repairing from memory: %s", error)
                 self._write_state(self.state)
-                if self.schedules is not None:
-                    self.write_schedules(self.schedules)
                 if self._replica_list is not None:
                     self.write_replica_list(self._replica_list)
 
@@ -238,7 +276,7 @@ class VersionIndex:
             complete_version = max(self.state.complete_version, expired_version)
             self.update_state(expired_version=expired_version, complete_version=complete_version)
 
-    def update_state(self, **changes: int | frozenset[str]) -> None:
+    def update_state(self, **changes: int | frozenset[str] | Head) -> None:
         with self._lock:
             state = msgspec.structs.replace(self.state, **changes)
             if state != self.state:

@@ -13,12 +13,16 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.archive.files import Buffer
-from detnewton.storage.archive.index import IndexState, VersionIndex
+from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.wire import BlobInventory, ReplicaState
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+_STORE_RESERVE_BYTES = 8 * 2**20
+"""The part of `min_free_bytes` that documents may not use."""
 
 
 class LocalArchive:
@@ -36,25 +40,24 @@ class LocalArchive:
         self._is_closed = False
         self._refused_bytes = 0
         self._uploaded_digests: set[str] = set()
-        """Of the uploads that began while the index ended at `_upload_parent_version`."""
-        self._upload_parent_version = 0
+        """Of the uploads that began while the head had `_upload_sequence_number`."""
+        self._upload_sequence_number = 0
         self._last_upload_digests: set[str] = set()
 
     def get_superseded_digests(self) -> set[str]:
-        """Return the blobs of the uploads for the next version, except those of the last upload."""
-        is_current = self._upload_parent_version == self.index.state.version
+        """Return the blobs of the uploads for the next commit, except those of the last upload."""
+        is_current = self._upload_sequence_number == self.index.state.head.sequence_number
         return self._uploaded_digests - self._last_upload_digests if is_current else set()
 
     def forget_superseded_digests(self, digests: set[str]) -> None:
         self._uploaded_digests -= digests - self._last_upload_digests
 
     def get_state(self) -> ReplicaState:
-        """A restored history is not reported until it is known to continue the peers', which would stop serving."""
         state = self.index.state
-        if state.is_authoritative and self.catch_up_id is None:
-            state = IndexState()
         return ReplicaState(
             inventory_token=self.inventory_token,
+            head=state.head,
+            supported_cluster_version=CLUSTER_VERSION,
             version=state.version,
             digest=state.digest,
             expired_version=state.expired_version,
@@ -69,8 +72,9 @@ class LocalArchive:
         if process_id not in self._recovering_process_ids:
             self._recovering_process_ids.append(process_id)
             self.inventory_token = uuid.uuid4().hex
-        catch_up_id, lost_digests = self.catch_up_id, self.index.state.lost_digests
-        return BlobInventory(catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests), lost_digests)
+        catch_up_id, state = self.catch_up_id, self.index.state
+        digests = await asyncio.to_thread(self.index.blobs.list_digests)
+        return BlobInventory(catch_up_id, state.head, digests, state.lost_digests)
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""
@@ -98,17 +102,25 @@ class LocalArchive:
             raise HistoryUnavailableError(problem) from error
 
     async def store_chunks(
-        self, chunks_by_digest: Mapping[str, Iterable[Buffer]], byte_count: int, *, is_upload: bool = True
+        self,
+        chunks_by_digest: Mapping[str, Iterable[Buffer]],
+        byte_count: int,
+        *,
+        is_upload: bool = True,
+        uses_reserve: bool = False,
     ) -> ReplicaState:
         """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread.
 
         An upload may never be committed, so one that is refused only for its unusual size sets no `disk_problem`.
+        `uses_reserve` is for documents, so that an operator can still cancel a retrain on a nearly full disk.
         """
         blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
+        if uses_reserve:
+            min_free_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES)
         required_bytes = byte_count
         if is_upload:
-            if self._upload_parent_version != self.index.state.version:
-                self._upload_parent_version, self._uploaded_digests = self.index.state.version, set()
+            if self._upload_sequence_number != (sequence_number := self.index.state.head.sequence_number):
+                self._upload_sequence_number, self._uploaded_digests = sequence_number, set()
             self._last_upload_digests = set(chunks_by_digest)
             self._uploaded_digests |= self._last_upload_digests
 
@@ -133,9 +145,13 @@ class LocalArchive:
             raise
         return self.get_state()
 
-    async def store_blobs(self, blobs: Mapping[str, bytes], *, is_upload: bool = True) -> ReplicaState:
+    async def store_blobs(
+        self, blobs: Mapping[str, bytes], *, is_upload: bool = True, uses_reserve: bool = False
+    ) -> ReplicaState:
         chunks_by_digest = {digest: [data] for digest, data in blobs.items()}
-        return await self.store_chunks(chunks_by_digest, sum(map(len, blobs.values())), is_upload=is_upload)
+        return await self.store_chunks(
+            chunks_by_digest, sum(map(len, blobs.values())), is_upload=is_upload, uses_reserve=uses_reserve
+        )
 
     async def read_blob(self, digest: str) -> bytes | None:
         """Return a verified blob, or None if it is absent or corrupt."""

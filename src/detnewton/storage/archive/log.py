@@ -1,12 +1,13 @@
-"""The version log: the interface through which the coordinator saves and reads versions."""
+"""The version log: the interface through which the coordinator saves and reads versions and documents."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -19,6 +20,7 @@ from detnewton.storage.archive.entry import (
     CheckpointReference,
     Entry,
     ModelState,
+    build_removal_entry,
     build_republish_entry,
     build_round_entry,
 )
@@ -56,6 +58,34 @@ class VersionLog:
         self._follower = follower
         self._appender = appender
 
+    @property
+    def cluster_id(self) -> str:
+        """As of the last confirmed head. A restore changes it."""
+        return self._follower.head.cluster_id
+
+    @property
+    def sequence_number(self) -> int:
+        """As of the last confirmed head. Every commit increments it."""
+        return self._follower.head.sequence_number
+
+    @property
+    def changes(self) -> ChangeNotifier:
+        """Notified after each new commit, and after a failed confirmation."""
+        return self._follower.changes
+
+    def get_documents(self) -> Mapping[str, bytes]:
+        """Return an immutable snapshot as of the same head as `get_channel`: the same object while it is unchanged."""
+        return self._follower.documents
+
+    async def save_documents(self, writes: Writes, fence: Condition) -> None:
+        """Commit `writes`, in which None deletes. Empty `writes` only confirm `fence`. Raises as `append_commit`."""
+        await self._get_known_next_version()
+        await (self._appender.save_documents(writes, fence) if writes else self._appender.confirm_fence(fence))
+
+    def read_legacy_schedules(self) -> bytes | None:
+        """Return the JSON of the file `history/schedules` of a release before 0.5.0, while there are no documents."""
+        return None if self.get_documents() else self._archive.index.read_legacy_schedules()
+
     async def confirm_head(self) -> Entry | None:
         return await self.read_channel(Channel.HEAD)
 
@@ -79,7 +109,7 @@ class VersionLog:
                 return None
             try:
                 async with asyncio.timeout_at(deadline):
-                    await self._follower.wait_for_change()
+                    await self.changes.get_next_change().wait()
             except TimeoutError:
                 has_timed_out = True
             if has_timed_out or not self._follower.is_confirmed:
@@ -162,7 +192,13 @@ class VersionLog:
         )
 
     async def get_next_version(self) -> int:
-        """Return the number for the next commit, without a store read: `append_commit` rejects an outdated one."""
+        """Return the number for the next version, without a round trip. The leader's view is then current."""
+        await self._appender.finish_indexing()
+        await self._follower.follow_local_store()
+        return await self._get_known_next_version()
+
+    async def _get_known_next_version(self) -> int:
+        """It may be outdated, in which case a commit fails its condition."""
         await self._appender.finish_indexing()
         if not self._follower.is_confirmed:
             await self._follower.confirm_head()
@@ -176,12 +212,12 @@ class VersionLog:
         model_name: str = DEFAULT_MODEL,
         is_candidate: bool = False,
     ) -> Entry:
-        """Save `commit` and `writes` in one transaction, if `fence` holds and the version follows the head.
+        """Save `commit` and the documents `writes` atomically, if `fence` holds and the version follows the head.
 
         Raises `CommitRejectedError` if nothing was saved, and `HistoryUnavailableError` if the outcome is unknown.
         `InvalidCommitError` means that the retrain cannot continue, and `CommitDelayedError` that it must wait.
         """
-        next_version = await self.get_next_version()
+        next_version = await self._get_known_next_version()
         if commit.model.version != next_version:
             raise CommitRejectedError(f"version {commit.model.version} was not saved: the next is {next_version}")
         parent = self._follower.latest
@@ -221,6 +257,20 @@ class VersionLog:
         writes = writes(encoded.entry.version) if callable(writes) else writes
         await self._appender.append_entry(encoded, blobs, fence, writes or {})
         return encoded.entry
+
+    async def remove_model(self, model_name: str, fence: Condition, writes: Writes | None = None) -> None:
+        """Delete the model's channels and checkpoints and save `writes`, in one commit. Its versions stay readable.
+
+        The commit takes a version number, which is never served, unless the model has no version.
+        """
+        await self._get_known_next_version()
+        parent = self._follower.latest
+        if parent is None or model_name not in parent.entry.models:
+            await self.save_documents(writes or {}, fence)
+        else:
+            await self._appender.append_entry(
+                build_removal_entry(model_name, parent, time.time()), {}, fence, writes or {}
+            )
 
     async def _read_entry(self, version: int) -> Entry:
         return self._follower.channel_entries.get(version) or (await self._archive.read_entry(version)).entry

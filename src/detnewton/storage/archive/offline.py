@@ -7,15 +7,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from detnewton.storage.archive.entry import EncodedEntry, Entry
+from detnewton.errors import InputError
+from detnewton.storage.archive.documents import decode_root, find_heads
+from detnewton.storage.archive.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry
 from detnewton.storage.archive.errors import CorruptFileError
+from detnewton.storage.archive.files import read_checksummed_file
+from detnewton.storage.archive.head import Head, build_legacy_head
 from detnewton.storage.archive.index import HISTORY_DIRECTORY_NAME, IndexState, VersionIndex
-from detnewton.storage.archive.schedules import ScheduleCopy
 
 ARRIVAL_TIMEOUT_SECONDS = 10.0
 """How long a running replica may take to receive the blobs of a version that it has indexed."""
 _POLL_INTERVAL_SECONDS = 0.05
-_FIRST_FORMAT_WITH_SCHEDULES = 4
+_FORMAT_WITH_SCHEDULES = 4
 
 
 def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[VersionIndex]:
@@ -30,6 +33,10 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
     indexes = local_cluster or own or started or [index for level in nested for index in level]
     for index in indexes:
         index.state = _rebuild_state(index) if rebuilds_state else index.read_state()
+    paths = {index.state.head.cluster_id: index.path for index in indexes if index.state.head.committed_cluster_id}
+    if len(paths) > 1:
+        holders = " and ".join(f"{path} (cluster_id {cluster_id})" for cluster_id, path in paths.items())
+        raise InputError(f"a restore separates the histories of {holders}; name one replica's data directory")
     return indexes
 
 
@@ -40,9 +47,14 @@ def _rebuild_state(index: VersionIndex) -> IndexState:
         index.read_state()
         return state
     version = max((int(path.name) for path in index.versions_path.glob("[0-9]" * 12)), default=0)
+    digest, heads = None, find_heads(index.blobs, None) if version == 0 else []
     with suppress(CorruptFileError):
-        return replace(state, version=version, digest=index.read_entry(version).digest)
-    return replace(state, version=version, digest=None)
+        last = index.read_entry(version)
+        digest, heads = last.digest, find_heads(index.blobs, last.digest)
+        if not heads and last.entry.format_version < FIRST_FORMAT_WITH_ROOT:
+            heads = [build_legacy_head(version, digest)]
+    # The newest root may be unconfirmed, but an older one may lack a confirmed write.
+    return replace(state, version=version, digest=digest, head=heads[-1] if heads else Head())
 
 
 def _find_indexes(directory: Path, prefix: str) -> list[VersionIndex]:
@@ -113,11 +125,28 @@ def read_entry(indexes: Sequence[VersionIndex], version: int) -> EncodedEntry:
     raise CorruptFileError(f"version {version}: {failures[0]}")
 
 
-def read_schedules(index: VersionIndex, newest: Entry) -> ScheduleCopy | None:
-    """Return None if `newest`, the last entry of `index`, is of a release that kept no copy."""
-    if newest.format_version < _FIRST_FORMAT_WITH_SCHEDULES and not index.schedules_path.exists():
-        return None
-    return index.read_schedules()
+def read_legacy_schedules(index: VersionIndex) -> bytes | None:
+    """Return the file `schedules` of a history without documents, or None if its release wrote no such file."""
+    is_expected = index.schedules_path.exists()
+    if index.state.head.root_digest is None:
+        with suppress(CorruptFileError):
+            is_expected |= index.read_entry(index.state.version).entry.format_version == _FORMAT_WITH_SCHEDULES
+    return read_checksummed_file(index.schedules_path) if is_expected else None
+
+
+def read_document_blobs(indexes: Sequence[VersionIndex], head: Head) -> dict[str, bytes]:
+    """Return the root and the documents of `head` by digest. A running replica deletes superseded ones."""
+
+    def read_required_blob(digest: str) -> bytes:
+        if (data := find_blob(indexes, digest)) is None:
+            raise CorruptFileError(f"the control state: {indexes[0].blobs.get_path(digest)} is missing or altered")
+        return data
+
+    if head.root_digest is None:
+        return {}
+    root_blob = read_required_blob(head.root_digest)
+    digests = decode_root(root_blob).documents.values()
+    return {head.root_digest: root_blob} | {digest: read_required_blob(digest) for digest in digests}
 
 
 def find_blob(indexes: Sequence[VersionIndex], digest: str) -> bytes | None:

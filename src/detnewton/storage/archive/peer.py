@@ -15,8 +15,13 @@ from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive import wire
 from detnewton.storage.archive.entry import EncodedEntry
-from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
-from detnewton.storage.archive.schedules import ScheduleCopy
+from detnewton.storage.archive.errors import (
+    CorruptFileError,
+    HistoryUnavailableError,
+    UnsupportedFormatError,
+    UploadTooLargeError,
+)
+from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.upload_body import UploadBody
 from detnewton.storage.consensus.compatibility import RECIPIENT_HEADER, describe_incompatibility
 
@@ -36,12 +41,18 @@ class PeerArchive:
     """Every method raises `HistoryUnavailableError` if the peer gives no valid answer."""
 
     def __init__(
-        self, name: str, urls: Mapping[str, str], session: aiohttp.ClientSession, config: HistoryConfig
+        self,
+        name: str,
+        urls: Mapping[str, str],
+        session: aiohttp.ClientSession,
+        config: HistoryConfig,
+        index: VersionIndex,
     ) -> None:
         self.name = name
         self.state: wire.ReplicaState | None = None
-        """The last reported state; None while the peer is unreachable."""
+        """The last reported state; None while the peer is unreachable, or has another `cluster_id` than `index`."""
         self.inventory_token: str | None = None
+        self._index = index
         self._urls = urls
         self._session = session
         self._timeout_seconds = config.transfer_timeout_seconds
@@ -59,14 +70,17 @@ class PeerArchive:
     async def fetch_inventory(self, process_id: str) -> wire.BlobInventory:
         return await self._fetch_value("POST", f"/inventory/{process_id}", wire.BlobInventory)
 
-    async def fetch_page(self, first_version: int) -> tuple[list[EncodedEntry], ScheduleCopy | None]:
-        """Return committed entries from `first_version` on, if the peer has indexed any, and then its schedules."""
+    async def fetch_page(self, first_version: int) -> list[EncodedEntry]:
+        """Return committed entries from `first_version` on, if the peer has indexed any."""
         page = await self._fetch_value("GET", f"/pages/{first_version}", wire.EntryPage)
         try:
             entries = (EncodedEntry.decode_bytes(data, "an entry") for data in page.entries)
-            return await asyncio.to_thread(list, entries), page.schedules
+            return await asyncio.to_thread(list, entries)
         except CorruptFileError as error:
             raise HistoryUnavailableError(f"replica {self.name}: {error}") from error
+
+    async def fetch_legacy_schedules(self) -> bytes | None:
+        return await self._fetch_value("GET", "/schedules", bytes) or None
 
     async def fetch_entry(self, version: int, digest: str) -> bytes | None:
         return await self._fetch_verified(f"/entries/{version}/{digest}", digest, wire.MAX_RESPONSE_BYTES)
@@ -79,7 +93,7 @@ class PeerArchive:
         async with self._open_response("HEAD", f"/blobs/{digest}") as response:
             return response.ok
 
-    def start_upload(self, blobs: Mapping[str, bytes]) -> asyncio.Task[wire.ReplicaState]:
+    def start_upload(self, blobs: Mapping[str, bytes], uses_reserve: bool = False) -> asyncio.Task[wire.ReplicaState]:
         """Send `blobs` in the background. The oldest unfinished upload is cancelled if the backlog is full.
 
         That bounds the memory held for a slow or dead peer, which fetches the omitted blobs by repair.
@@ -87,7 +101,7 @@ class PeerArchive:
         if len(self._uploads) >= _MAX_UPLOAD_COUNT:
             self._uploads.pop(0).cancel()
         body = UploadBody(blobs)
-        task = start_task(self._upload_with_retries(body))
+        task = start_task(self._upload_with_retries("/documents" if uses_reserve else "/blobs", body))
         task.add_done_callback(partial(self._finish_upload, body))
         self._uploads.append(task)
         return task
@@ -103,20 +117,21 @@ class PeerArchive:
             self._uploads.remove(task)
 
     def _record_state(self, state: wire.ReplicaState) -> wire.ReplicaState:
-        self.state, self.inventory_token = state, state.inventory_token
+        self.state = None if state.head.is_foreign_to(self._index.state.head.committed_cluster_id) else state
+        self.inventory_token = state.inventory_token
         return state
 
-    async def _upload_with_retries(self, body: UploadBody) -> wire.ReplicaState:
+    async def _upload_with_retries(self, path: str, body: UploadBody) -> wire.ReplicaState:
         for delay_seconds in _UPLOAD_RETRY_DELAYS_SECONDS:
             try:
-                return await self._send_upload(body)
+                return await self._send_upload(path, body)
             except _ConnectionFailedError:
                 await asyncio.sleep(delay_seconds)
-        return await self._send_upload(body)
+        return await self._send_upload(path, body)
 
-    async def _send_upload(self, body: UploadBody) -> wire.ReplicaState:
+    async def _send_upload(self, path: str, body: UploadBody) -> wire.ReplicaState:
         try:
-            return self._record_state(await self._fetch_value("POST", "/blobs", wire.ReplicaState, body))
+            return self._record_state(await self._fetch_value("POST", path, wire.ReplicaState, body))
         finally:
             body.discard_unsent_data()
 
@@ -150,6 +165,7 @@ class PeerArchive:
         """Yield a response whose status is 200 or 404."""
         url = self._urls[self.name].rstrip("/") + wire.ROUTE_PREFIX + path
         timeout_seconds = self._compute_timeout(body.byte_count if body else 0)
+        cluster_id = self._index.state.head.committed_cluster_id or ""
         timeout = aiohttp.ClientTimeout(sock_read=timeout_seconds)
         try:
             async with (
@@ -158,7 +174,7 @@ class PeerArchive:
                     method,
                     url,
                     data=body,
-                    headers={RECIPIENT_HEADER: self.name},
+                    headers={RECIPIENT_HEADER: self.name, wire.CLUSTER_HEADER: cluster_id},
                     timeout=timeout,
                     allow_redirects=False,
                 ) as response,
@@ -170,6 +186,8 @@ class PeerArchive:
                     raise error_type(f"replica {self.name} answered {response.status}: {text}")
                 header_timeout.reschedule(None)
                 yield response
+        except UnsupportedFormatError as error:
+            raise HistoryUnavailableError(str(error)) from error
         except TimeoutError as error:
             raise HistoryUnavailableError(f"replica {self.name} timed out") from error
         except aiohttp.ClientConnectionError as error:

@@ -41,9 +41,11 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
     inventories = await _fetch_inventories(archive, is_forced, failures)
     if not is_forced:  # Too few inventories would also make every blob appear to be on a minority.
         _check_sources(replica_count, [item.catch_up_id is not None for item in inventories.values()], failures)
+    cluster_id = _choose_cluster_id(archive, inventories)
     report_start()
-    lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in inventories.values()))
-    deferred_digests = _select_majority_digests(inventories.values(), replica_count) - lost_digests
+    sources = _select_cluster_inventories(inventories, cluster_id)
+    lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in sources.values()))
+    deferred_digests = _select_majority_digests(sources.values(), replica_count) - lost_digests
 
     async def copy_required_blobs(peer: PeerArchive, digests: set[str]) -> None:
         """Replicas that catch up together share the work: each takes its own order, and omits what the others add."""
@@ -53,15 +55,18 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
         while remaining:
             await archive.copy_blobs(peer, set(remaining[:batch_length]))
             if len(remaining) > batch_length:
-                new_inventories = (await _fetch_inventories(archive, is_forced, [])).values()
+                new_inventories = _select_cluster_inventories(
+                    await _fetch_inventories(archive, is_forced, []), cluster_id
+                ).values()
                 deferred_digests.update(_select_majority_digests(new_inventories, replica_count) - lost_digests)
             remaining = [digest for digest in remaining[batch_length:] if digest not in deferred_digests]
 
-    for peer, inventory in inventories.items():
+    caught_up_flags += [False] * (len(inventories) - len(sources))  # A disk of another cluster counts as an empty one.
+    for peer, inventory in sources.items():
         try:
             await copy_required_blobs(peer, inventory.digests)
             # After the blobs: an entry that left the peer's blob directory in the meantime is now in its index.
-            await archive.copy_entries(peer, is_catch_up=True)
+            await archive.copy_history(peer, cluster_id)
             # A peer that has restarted since its inventory may have answered from another disk.
             catch_up_id, state = inventory.catch_up_id, await peer.fetch_state()
             if archive.index.state.is_authoritative:
@@ -74,6 +79,30 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
     lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
     await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
     archive.local.catch_up_id = archive.local.process_id
+
+
+def _choose_cluster_id(archive: Archive, inventories: dict[PeerArchive, BlobInventory]) -> str | None:
+    """Return the only `cluster_id` on the disks, or else that of a majority. None means that all disks are empty."""
+    heads = {"this replica": archive.index.state.head} | {peer.name: item.head for peer, item in inventories.items()}
+    heads = {name: head for name, head in heads.items() if head.committed_cluster_id}
+    disk_counts = Counter(head.cluster_id for head in heads.values())
+    for head in heads.values():
+        if len(disk_counts) == 1 or disk_counts[head.cluster_id] >= compute_majority(len(archive.peers) + 1):
+            archive.index.check_same_cluster(head)
+            return head.cluster_id
+    if heads:
+        holders = ", ".join(f"{name} has {head.cluster_id}" for name, head in sorted(heads.items()))
+        raise HistoryUnavailableError(
+            f"no cluster_id is on a majority of the disks ({holders}): start the other replicas, or empty each data "
+            "directory that precedes the last restore"
+        )
+    return None
+
+
+def _select_cluster_inventories(
+    inventories: dict[PeerArchive, BlobInventory], cluster_id: str | None
+) -> dict[PeerArchive, BlobInventory]:
+    return {peer: item for peer, item in inventories.items() if not item.head.is_foreign_to(cluster_id)}
 
 
 def _select_majority_digests(inventories: Iterable[BlobInventory], replica_count: int) -> set[str]:

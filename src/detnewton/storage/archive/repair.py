@@ -40,7 +40,14 @@ class Repairer:
             is_present = await asyncio.to_thread(self._index.blobs.has_blob, digest)
             if not is_present or await self._archive.repair_blob(digest):
                 self._corrupt_digests.discard(digest)
-        await self._fetch_missing_blobs(1)
+        try:
+            await self._fetch_missing_documents()
+        finally:
+            await self._fetch_missing_blobs(1)
+
+    async def _fetch_missing_documents(self) -> None:
+        digests = (await self._archive.read_root(self._index.state.head)).documents.values()
+        await self._archive.read_document_blobs(await asyncio.to_thread(self._index.blobs.select_absent, digests))
 
     async def scrub_files(self) -> None:
         """Verify every checksum, then repair. A corrupt file stays in place until it is replaced, for the audit."""

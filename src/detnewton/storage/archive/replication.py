@@ -19,7 +19,9 @@ from detnewton.storage.archive.wire import MAX_BLOB_BYTES, ReplicaState
 _MAX_ATTEMPT_COUNT = 8
 
 
-async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> None:
+async def replicate_blobs(
+    blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive], uses_reserve: bool = False
+) -> None:
     """Return once a majority has fsynced `blobs`. The uploads to slower peers continue in the background."""
     largest_bytes = max(map(len, blobs.values()))
     if largest_bytes > MAX_BLOB_BYTES:
@@ -27,19 +29,21 @@ async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers
     # Smallest first, so that the fsyncs of the small blobs overlap with the transfer of the large one.
     ordered_blobs = dict(sorted(blobs.items(), key=lambda item: len(item[1])))
     for _ in range(_MAX_ATTEMPT_COUNT):
-        if await _attempt_replication(ordered_blobs, local, peers):
+        if await _attempt_replication(ordered_blobs, local, peers, uses_reserve):
             return
     raise HistoryUnavailableError(f"replicas kept recovering during {_MAX_ATTEMPT_COUNT} attempts to store the blobs")
 
 
-async def _attempt_replication(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> bool:
+async def _attempt_replication(
+    blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive], uses_reserve: bool
+) -> bool:
     """Return False if an inventory token changed. Raise if too many replicas failed.
 
     The error is an `UploadTooLargeError` if one of the failures is, because another leader would get the same answers.
     """
-    local_write = start_task(local.store_blobs(blobs))
+    local_write = start_task(local.store_blobs(blobs, uses_reserve=uses_reserve))
     expected_tokens: dict[asyncio.Task[ReplicaState], str | None] = {local_write: local.inventory_token}
-    expected_tokens |= {peer.start_upload(blobs): peer.inventory_token for peer in peers}
+    expected_tokens |= {peer.start_upload(blobs, uses_reserve): peer.inventory_token for peer in peers}
     majority = compute_majority(len(expected_tokens))
     pending = set(expected_tokens)
     acknowledgement_count = too_large_count = 0

@@ -7,6 +7,7 @@ from http import HTTPStatus
 
 import msgspec
 from aiohttp import ClientPayloadError, StreamReader, web
+from aiohttp.typedefs import Handler
 
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive import wire
@@ -69,11 +70,24 @@ class PeerRoutes:
         return [
             web.get(f"{wire.ROUTE_PREFIX}/state", self._serve_state),
             web.post(f"{wire.ROUTE_PREFIX}/inventory/{{process_id:[0-9a-f]{{32}}}}", self._serve_inventory),
-            web.post(f"{wire.ROUTE_PREFIX}/blobs", self._receive_blobs),
-            web.get(f"{wire.ROUTE_PREFIX}/blobs/{digest}", self._serve_blob),
-            web.get(f"{wire.ROUTE_PREFIX}/pages/{version}", self._serve_page),
-            web.get(f"{wire.ROUTE_PREFIX}/entries/{version}/{digest}", self._serve_entry),
+            web.post(f"{wire.ROUTE_PREFIX}/{{kind:blobs|documents}}", self._require_cluster(self._receive_blobs)),
+            web.get(f"{wire.ROUTE_PREFIX}/blobs/{digest}", self._require_cluster(self._serve_blob)),
+            web.get(f"{wire.ROUTE_PREFIX}/pages/{version}", self._require_cluster(self._serve_page)),
+            web.get(f"{wire.ROUTE_PREFIX}/entries/{version}/{digest}", self._require_cluster(self._serve_entry)),
+            web.get(f"{wire.ROUTE_PREFIX}/schedules", self._require_cluster(self._serve_legacy_schedules)),
         ]
+
+    def _require_cluster(self, handler: Handler) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            head, cluster_id = self._index.state.head, request.headers.get(wire.CLUSTER_HEADER) or None
+            if head.is_foreign_to(cluster_id):
+                raise web.HTTPConflict(text=f"its cluster_id is {head.cluster_id}, not {cluster_id}")
+            return await handler(request)
+
+        return handle_request
+
+    async def _serve_legacy_schedules(self, _request: web.Request) -> web.Response:
+        return _build_response(await asyncio.to_thread(self._index.read_legacy_schedules) or b"")
 
     async def _serve_state(self, _request: web.Request) -> web.Response:
         return _build_response(self._local.get_state())
@@ -90,7 +104,9 @@ class PeerRoutes:
                 digest: verify_chunks(reader.iterate_chunks(size), digest, f"the uploaded blob {digest}")
                 for digest, size in sizes.items()
             }
-            return _build_response(await self._local.store_chunks(chunks_by_digest, sum(sizes.values())))
+            uses_reserve = request.match_info["kind"] == "documents"
+            state = await self._local.store_chunks(chunks_by_digest, sum(sizes.values()), uses_reserve=uses_reserve)
+            return _build_response(state)
         except (CorruptFileError, msgspec.DecodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
         except UploadTooLargeError as error:
@@ -112,7 +128,7 @@ class PeerRoutes:
 
     async def _serve_page(self, request: web.Request) -> web.Response:
         entries = await asyncio.to_thread(self._read_page, int(request.match_info["version"]))
-        return _build_response(wire.EntryPage(entries, self._index.schedules))
+        return _build_response(wire.EntryPage(entries))
 
     async def _serve_entry(self, request: web.Request) -> web.Response:
         """Send an entry whether or not this replica knows yet that it is committed."""

@@ -12,7 +12,14 @@ import msgspec
 from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
-from detnewton.storage.archive.entry import CheckpointReference, EncodedEntry, Entry, ModelState, build_empty_entry
+from detnewton.storage.archive.entry import (
+    CheckpointReference,
+    EncodedEntry,
+    Entry,
+    ModelState,
+    build_empty_entry,
+    build_removal_entry,
+)
 from detnewton.storage.archive.errors import CorruptFileError
 
 _FIRST_UNMIGRATED_FORMAT_VERSION = 2
@@ -44,6 +51,8 @@ def _build_lost_entry(template: EncodedEntry, parent: EncodedEntry | None) -> En
 
 
 def _rebase_entry(entry: Entry, parent: EncodedEntry, lost_versions: Set[int]) -> Entry:
+    if entry.is_removal:
+        return build_removal_entry(entry.model_name, parent, entry.committed_at).entry
     previous = parent.entry.get_state(entry.model_name)
     state = _apply_change(entry, previous)
     published_version = entry.get_state(entry.model_name).published_version

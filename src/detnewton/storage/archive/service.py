@@ -26,7 +26,6 @@ from detnewton.storage.archive.recovery import copy_from_peers
 from detnewton.storage.archive.repair import Repairer
 from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.routes import PeerRoutes
-from detnewton.storage.archive.schedules import ScheduleCodec
 from detnewton.storage.consensus.store import Store
 
 logger = logging.getLogger(__name__)
@@ -42,7 +41,7 @@ class HistoryStatistics(msgspec.Struct, frozen=True, kw_only=True):
     expired_version: int
     record_bytes: int
     repaired_count: int
-    schedule_revision: int
+    sequence_number: int
 
 
 class History:
@@ -56,7 +55,7 @@ class History:
         self._index.open_for_writing()
         self._config = config
         self._local = LocalArchive(self._index, config)
-        self._peers = [PeerArchive(name, peer_urls, session, config) for name in peer_urls]
+        self._peers = [PeerArchive(name, peer_urls, session, config, self._index) for name in peer_urls]
         self._archive = Archive(self._local, self._peers)
         self._routes = PeerRoutes(self._local, config)
         self._catch_up_problem: str | None = None
@@ -80,7 +79,7 @@ class History:
             expired_version=self._index.state.expired_version,
             record_bytes=self._collector.record_bytes if self._collector else 0,
             repaired_count=self._archive.repaired_count,
-            schedule_revision=self._index.schedules.revision if self._index.schedules else 0,
+            sequence_number=self._index.state.head.sequence_number,
         )
 
     async def store_replica_list(self, replicas: ReplicaList) -> None:
@@ -118,12 +117,12 @@ class History:
         self._catch_up_problem = None
 
     @asynccontextmanager
-    async def open_log(self, store: Store, schedule_codec: ScheduleCodec) -> AsyncIterator[VersionLog]:
+    async def open_log(self, store: Store) -> AsyncIterator[VersionLog]:
         """Yield the version log, and follow the store, repair, scrub and collect garbage until the block exits.
 
         After that, the replica stores nothing more.
         """
-        follower = self._follower = Follower(store, self._archive, schedule_codec)
+        follower = self._follower = Follower(store, self._archive)
         collector = self._collector = GarbageCollector(store, self._archive, follower, self._config)
         appender = Appender(store, self._archive, follower)
         repairer = Repairer(self._archive)
@@ -131,7 +130,6 @@ class History:
         maintenance_seconds = self._config.maintenance_interval_seconds
         coroutines = [
             run_periodically("watching the head", follower.follow_store, _POLL_INTERVAL_SECONDS),
-            run_periodically("copying the schedules", follower.follow_schedules, _POLL_INTERVAL_SECONDS),
             run_periodically("confirming the head", follower.confirm_periodically, _POLL_INTERVAL_SECONDS),
             run_periodically("the disk check", self._local.recheck_disk, _POLL_INTERVAL_SECONDS),
             run_periodically("the catch-up", self._resume_catch_up, _POLL_INTERVAL_SECONDS),

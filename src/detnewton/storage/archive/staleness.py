@@ -122,8 +122,5 @@ def _describe_missing_changes(sources: Sequence[VersionIndex], health: Health) -
     version = max(source.state.version for source in sources)
     if version < (health.latest_version or 0):
         return f"versions {version + 1} to {health.latest_version}"
-    revisions = []
-    for source in sources:
-        with suppress(CorruptFileError):  # The copy reports a damaged file.
-            revisions.append(source.read_schedules().revision)
-    return "a change of a schedule" if revisions and max(revisions) < health.schedule_revision else None
+    sequence_number = max(source.state.head.sequence_number for source in sources)
+    return "a change of the control state" if sequence_number < health.sequence_number else None

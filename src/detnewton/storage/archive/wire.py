@@ -6,10 +6,12 @@ import msgspec
 from msgspec import Meta
 
 from detnewton.storage.archive.files import Digest
-from detnewton.storage.archive.schedules import ScheduleCopy
+from detnewton.storage.archive.head import Head
 from detnewton.storage.consensus.compatibility import PEER_PREFIX
 
 ROUTE_PREFIX = f"{PEER_PREFIX}/history"
+CLUSTER_HEADER = "Detnewton-Cluster"
+"""The sender's `cluster_id`. It is empty if the sender holds no commit."""
 CHUNK_BYTES = 2**20
 MAX_BLOB_BYTES = 8 * 2**30
 MAX_RESPONSE_BYTES = 256 * 2**20
@@ -24,6 +26,8 @@ MAX_MANIFEST_BYTES = 2**20
 class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     inventory_token: str
     """Changes when the process starts and when a recovering replica first asks for its inventory."""
+    head: Head
+    supported_cluster_version: int
     version: int
     digest: Digest | None
     expired_version: int
@@ -33,13 +37,12 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
 
 class EntryPage(msgspec.Struct, frozen=True):
     entries: list[bytes]
-    schedules: ScheduleCopy | None
-    """As of a time after the entries were indexed."""
 
 
 class BlobInventory(msgspec.Struct, frozen=True):
     catch_up_id: str | None
     """As in `ReplicaState`, before the blobs were listed."""
+    head: Head
     digests: set[Digest]
     lost_digests: frozenset[Digest]
     """As in `IndexState`."""

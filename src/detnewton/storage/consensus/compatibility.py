@@ -1,15 +1,22 @@
 """Keeps replicas of incompatible releases apart.
 
-The compatibility number is part of the path of every consensus and archive request, so a replica of another release
-executes none of them, even if it predates this check.
+Replicas can share a cluster if each supports the `cluster_version` in its head. Releases before 0.5.0 have no such
+field. They use another number in the path of every consensus and archive request, so they execute none of them.
 """
 
 from http import HTTPStatus
 
 from aiohttp import web
 
-COMPATIBILITY_NUMBER = 7
-"""Increment this when a replica can no longer share a cluster with the previous release. Release 0.1.0 has 1."""
+CLUSTER_VERSION = 1
+"""The highest `cluster_version` that this release supports, and that of a new cluster.
+
+A release that changes a peer message or a stored format increments this. It keeps writing those of the head's
+`cluster_version`, and raises that only once every replica reports support for the new one.
+"""
+
+COMPATIBILITY_NUMBER = 8
+"""Constant since release 0.5.0: increment `CLUSTER_VERSION` instead. Release 0.1.0 has 1."""
 
 PEER_PREFIX = f"/peer/v{COMPATIBILITY_NUMBER}"
 

@@ -25,7 +25,7 @@ from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.schedule import describe_schedule
 from detnewton.nodes.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
-from detnewton.nodes.coordinator.stored_state import read_control
+from detnewton.nodes.coordinator.stored_state import DocumentReader, read_control
 from detnewton.nodes.coordinator.term import LeaderTerm
 
 PROGRESS_POLL_SECONDS = 0.5
@@ -109,7 +109,7 @@ async def get_schedule(call: Call) -> web.Response:
 
 async def _create_schedule_response(call: Call, model_name: str) -> web.Response:
     call.replica.require_log()
-    control = await read_control(call.replica.consensus.store)
+    control = await read_control(DocumentReader(call.replica.require_log()))
     configured = call.replica.config.get_schedule(model_name)
     return create_json_response(describe_schedule(configured, control.get_schedule(model_name), time.time()))
 
