@@ -328,3 +328,5 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
     sequence_number: int = 0
     """Of the last commit, with or without a version, that this replica has stored."""
+    cluster_id: str | None = None
+    """Changed by a restore. None while the replica has stored no commit."""

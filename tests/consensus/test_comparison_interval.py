@@ -1,13 +1,11 @@
-"""An open bug: a member serves a damaged database until the next comparison. With real etcd members."""
+"""A member does not serve a damaged database until the next comparison. With real etcd members."""
 
 from msgspec.structs import replace
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from tests.consensus.test_damaged_database import CURRENT_VALUE, damage_database, write_setting
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 
-@expect_known_issue("a read uses only the local database, and the value's checksum is valid")
 def test_database_that_is_damaged_between_comparisons_is_not_served(start_replica_set):
     """Comparisons are 25 s apart here, and the read follows the damage at once."""
     replicas = start_replica_set(timeouts=replace(LOCAL_TIMEOUTS, unresponsive_member=50))
@@ -17,4 +15,4 @@ def test_database_that_is_damaged_between_comparisons_is_not_served(start_replic
     damage_database(replicas, "a", "other_value")
 
     value = replicas.retry_call("a", "read_value", key="setting")
-    check_expectation(value == CURRENT_VALUE, value)
+    assert value == CURRENT_VALUE

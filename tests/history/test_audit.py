@@ -12,9 +12,9 @@ from detnewton.retrain.records import RoundRecord
 from detnewton.storage.archive import audit_replay, offline
 from detnewton.storage.archive.audit import AuditReport, audit_directory
 from detnewton.storage.archive.backup import create_backup, restore_backup
-from detnewton.storage.archive.entry import EncodedEntry, build_republish_entry, build_round_entry
+from detnewton.storage.archive.documents import Root, build_document_blobs
+from detnewton.storage.archive.entry import EncodedEntry, build_removal_entry, build_republish_entry, build_round_entry
 from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.schedules import ScheduleCopy
 from tests.history.replicas import FENCE, flip_byte
 from tests.retrain.simulation import Simulation, split_rows
 
@@ -32,15 +32,23 @@ def commits():
     return result
 
 
+def commit_entry(index, encoded):
+    for digest in index.read_document_digests(index.state.head):
+        index.blobs.get_path(digest).unlink()
+    head = index.state.head.build_successor(encoded.entry.version, encoded.digest)
+    head, blobs = build_document_blobs(head, Root(), {"state": b"content"})
+    index.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
+    index.append_entries([encoded], head)
+
+
 def write_replica(data_directory, commits):
     index = VersionIndex(data_directory)
     index.open_for_writing()
-    index.write_schedules(ScheduleCopy())
     parent = None
     for commit in commits:
         index.blobs.write_blobs({digest: [data] for digest, data in commit.blobs.items()})
         parent = build_round_entry(commit, parent, committed_at=0.0)
-        index.append_entries([parent])
+        commit_entry(index, parent)
     return index
 
 
@@ -109,6 +117,21 @@ def test_damaged_republication_index_fails(tmp_path, commits, damage_file):
     audit_directory(tmp_path)
     damage_file(index.path / "outcomes/republished-1")
     with pytest.raises(AuditError, match="republished-1 is missing or altered"):
+        audit_directory(tmp_path)
+
+
+def test_removed_model_passes_in_a_replica_and_its_restore(tmp_path, commits):
+    index = write_replica(tmp_path / "replica", commits)
+    commit_entry(index, build_removal_entry("default", index.read_entry(len(commits)), 0.0))
+    assert audit_directory(tmp_path / "replica").replayed_count == len(commits)
+    restore_backup(tmp_path / "replica", tmp_path / "restored", minimum_version=50)
+    assert audit_directory(tmp_path / "restored").version_count == 50
+
+
+def test_root_of_another_commit_fails(tmp_path, commits):
+    index = write_replica(tmp_path, commits)
+    index.update_state(head=replace(index.state.head, sequence_number=99))
+    with pytest.raises(AuditError, match="the head in"):
         audit_directory(tmp_path)
 
 

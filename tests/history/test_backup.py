@@ -31,7 +31,7 @@ async def test_restored_deployment_continues_the_versions(
     _, commits = deployment
     assert create_backup(tmp_path / "cluster", tmp_path / "backup").version == 3
     for index in range(restored_count):
-        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}", minimum_version=3)
+        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}", minimum_version=1)
     replicas = await start_replicas(replica_count, name="restored")
     await replicas[0].log.confirm_head()
     assert (await replicas[-1].log.read_channel(Channel.PUBLISHED)).decode_model() == commits[1].model
@@ -52,7 +52,7 @@ async def test_restore_passes_the_version_that_readers_have_seen(deployment, sta
 @pytest.mark.parametrize("last_state", [None, RetrainState.REJECTED, RetrainState.CANDIDATE])
 @pytest.mark.parametrize(
     ("minimum_version", "expected"),
-    [(0, [1, 3]), (1, [6, 3]), (2, [6, 3]), (3, [6, 7]), (4, [6, 7]), (5, [1, 3]), (6, [7, 8])],
+    [(0, [1, 3]), (1, [6, 3]), (2, [6, 3]), (3, [6, 7]), (4, [6, 7]), (5, [6, 7]), (6, [7, 8])],
 )
 async def test_restore_republishes_each_model_up_to_the_minimum_version(
     start_replicas, tmp_path, last_state, minimum_version, expected
@@ -71,13 +71,12 @@ async def test_restore_republishes_each_model_up_to_the_minimum_version(
     assert [entry.retrain_id for entry in published] == ["1", "3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup's own version implies that nothing followed")
 @pytest.mark.usefixtures("deployment")
 async def test_second_restore_passes_a_seen_version_that_equals_its_own(start_replicas, tmp_path):
     seen_version = 3  # As published by the restore of an older backup.
     restore_backup(tmp_path / "cluster", tmp_path / "restored/replica-0", seen_version)
     (replica,) = await start_replicas(1, name="restored")
-    assert (await replica.log.read_channel(Channel.PUBLISHED)).version >= seen_version
+    assert (await replica.log.read_channel(Channel.PUBLISHED)).version > seen_version
 
 
 @pytest.mark.usefixtures("deployment")
@@ -139,7 +138,7 @@ async def test_root_of_a_new_file_system_counts_as_empty(tmp_path):
     for name in ("backup", "restored"):
         (tmp_path / name / "lost+found").mkdir(parents=True)
     create_backup(tmp_path / "cluster", tmp_path / "backup")
-    assert restore_backup(tmp_path / "backup", tmp_path / "restored", minimum_version=3).version == 3
+    assert restore_backup(tmp_path / "backup", tmp_path / "restored", minimum_version=3).version == 4
 
 
 async def test_backup_restored_into_a_running_deployment_stops_only_that_replica(deployment, tmp_path):

@@ -119,22 +119,25 @@ async def test_directory_with_two_different_histories_is_refused(start_replicas,
         create_backup(tmp_path / "state", tmp_path / "backup")
 
 
-@pytest.mark.parametrize("damaged", ["record", "checkpoint", "state", "schedules"])
+@pytest.mark.parametrize("damaged", ["record", "checkpoint", "state", "document"])
 async def test_damaged_file_is_skipped_only_on_request(start_replicas, tmp_path, damaged):
     (replica,) = await start_replicas(1)
     commits = await publish_versions(replica, 3)
+    await replica.log.save_documents({"queue": b"1"}, FENCE)
     await replica.stop()
     digests = {"record": commits[0].record_digest, "checkpoint": commits[2].checkpoint_digest}
+    digests["document"] = replica.index.read_root(replica.index.read_state().head).documents["queue"]
     flip_byte(replica.index.blobs.get_path(digests[damaged]) if damaged in digests else replica.index.path / damaged)
     with pytest.raises(CorruptFileError, match="--skip-damaged"):
         create_backup(replica.data_directory, tmp_path / "backup")
     omissions = create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True).omissions
-    expected = {"record": "up to version 1", "checkpoint": "gate's baseline", "state": "", "schedules": "schedules"}
+    expected = {"record": "up to version 1", "checkpoint": "gate's baseline", "state": "", "document": "control state"}
     assert expected[damaged] in "".join(omissions[-1:]) and bool(omissions) == (damaged != "state")
 
     restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 3, skips_damaged=damaged == "checkpoint")
     (restored,) = await start_replicas(1, name="restored")
     assert [(await restored.log.read_version(v)).decode_model() for v in (1, 2, 3)] == [c.model for c in commits]
+    assert restored.log.get_documents() == ({} if damaged == "document" else {"queue": b"1"})
     assert damaged == "checkpoint" or all(map(restored.has_blobs, commits[1:]))
     baseline = b"" if damaged == "checkpoint" else commits[2].blobs[commits[2].checkpoint_digest]
     assert (await restored.log.load_resume_state("next")).previous_checkpoint == baseline

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
+from tests.history.test_schedules import set_schedule
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
@@ -15,7 +16,6 @@ from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.storage.archive import offline
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from tests.history.replicas import FENCE, build_commit, flip_byte
-from tests.history.test_schedules import set_schedule
 
 MODEL_NAMES = ("default", "second", "third")
 BACKUP_COUNT = 8

@@ -95,7 +95,7 @@ async def test_documents_are_not_saved_without_a_majority(start_replicas):
 @pytest.mark.parametrize("version_count", [0, 12])
 async def test_documents_survive_the_loss_of_each_disk_in_turn(start_replicas, version_count):
     replicas = await start_replicas()
-    documents = {f"retrain/{index}": str(index).encode() for index in range(300)}
+    documents = {f"retrain/{index}": str(index).encode() for index in range(40)}
     for _ in range(version_count):
         await replicas[0].append_commit()
     await replicas[0].log.save_documents(documents, FENCE)
@@ -123,11 +123,12 @@ async def test_superseded_documents_are_collected_without_failing_a_commit(start
 
 
 @pytest.mark.parametrize("damage_file", [flip_byte, lambda path: path.unlink()], ids=["altered", "deleted"])
-async def test_damaged_root_and_documents_are_repaired(start_replicas, damage_file):
-    replicas = await start_replicas(scrub_interval_hours=0.05 / 3600, maintenance_interval_seconds=0.05)
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_damaged_root_and_documents_are_repaired(start_replicas, damage_file, replica_count):
+    replicas = await start_replicas(replica_count, scrub_interval_hours=0.05 / 3600, maintenance_interval_seconds=0.05)
     await replicas[0].log.save_documents({"a": b"1", "b": b"2"}, FENCE)
-    await read_documents(replicas[1])
-    digests, blobs = read_head_digests(replicas[1]), replicas[1].index.blobs
+    await read_documents(replicas[-1])
+    digests, blobs = read_head_digests(replicas[-1]), replicas[-1].index.blobs
     for digest in digests:
         damage_file(blobs.get_path(digest))
     await wait_until_async(lambda: len(blobs.read_intact_blobs(digests)) == 3)

@@ -1,7 +1,6 @@
 """Backups that lack versions, on replica processes."""
 
 import shutil
-from contextlib import suppress
 
 import pytest
 
@@ -12,11 +11,9 @@ from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import flip_byte
 from tests.history.test_commands import publish_snapshot, write_snapshots
 from tests.history.test_stale_sources import get_data_directory
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until
 
 
-@expect_known_issue("the source's disk is the same whether the other replicas continued or stopped with it")
 @pytest.mark.parametrize("has_replica_list", [True, False], ids=["no replica answers", "source before 0.4.0"])
 def test_backup_of_a_stale_source_is_refused(start_cluster, tmp_path, has_replica_list):
     cluster = start_cluster(write_snapshots(tmp_path / "data", 2))
@@ -31,9 +28,10 @@ def test_backup_of_a_stale_source_is_refused(start_cluster, tmp_path, has_replic
     else:
         (source / "history/replicas").unlink()
 
-    with suppress(HistoryUnavailableError):
-        backup = create_backup(source, tmp_path / "backup")
-        check_expectation(backup.version >= version, backup)
+    with pytest.raises(HistoryUnavailableError, match="--allow-stale"):
+        create_backup(source, tmp_path / "backup")
+    backup = create_backup(source, tmp_path / "backup", allows_stale=True)
+    assert backup.version < version and f"versions above {backup.version}" in backup.omissions[0]
 
 
 def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(start_cluster, tmp_path):

@@ -34,15 +34,15 @@ async def test_every_replica_serves_the_same_bytes_right_after_a_commit(start_re
 
 async def test_extra_writes_are_atomic_with_the_version(start_replicas):
     (replica,) = await start_replicas(1)
-    await replica.store.transact([], [Put("old", b"x")])
+    await replica.log.save_documents({"old": b"x"}, FENCE)
     writes = {"new": b"y", "old": None}
     with pytest.raises(CommitRejectedError, match="no longer the leader"):
         await replica.log.append_commit(build_commit(1), ValueEquals(FENCE.key, b"superseded"), writes)
     assert await replica.log.confirm_head() is None
-    assert await replica.store.get("new") is None
+    assert replica.log.get_documents() == {"old": b"x"}
     await replica.log.append_commit(build_commit(1), FENCE, writes)
-    assert (await replica.store.get("new")).value == b"y"
-    assert await replica.store.get("old") is None
+    await replica.log.get_next_version()
+    assert replica.log.get_documents() == {"new": b"y"}
 
 
 async def test_p2_leader_paused_before_its_transaction_cannot_reuse_the_version(start_replicas):
@@ -189,7 +189,7 @@ async def test_republish_gives_old_coefficients_a_higher_version(start_replicas)
     entry = await follower.log.read_channel(Channel.PUBLISHED)
     assert entry.decode_model() == msgspec.structs.replace(first.model, version=4)
     assert (entry.source_version, entry.summary_json) == (1, None)
-    assert (await leader.store.get("reverted")).value == b"4"
+    assert follower.log.get_documents() == {"reverted": b"4"}
     state = await follower.log.load_resume_state("third")
     assert state.checkpoint == unfinished.blobs[unfinished.checkpoint_digest]
     assert state.previous_checkpoint == first.blobs[first.checkpoint_digest]
@@ -235,13 +235,13 @@ async def test_every_caller_waits_until_the_saved_version_is_indexed(
 ):
     (replica,) = await start_replicas(1)
     await replica.log.confirm_head()
-    may_index, extend_index = asyncio.Event(), Follower._extend_index
+    may_index, find_entries = asyncio.Event(), Follower._find_entries
 
-    async def extend_index_later(follower, head):
+    async def find_entries_later(follower, head):
         await may_index.wait()
-        await extend_index(follower, head)
+        return await find_entries(follower, head)
 
-    monkeypatch.setattr(Follower, "_extend_index", extend_index_later)
+    monkeypatch.setattr(Follower, "_find_entries", find_entries_later)
     await replica.log.append_commit(build_commit(1, state=RetrainState.PUBLISHED), FENCE)
     first = asyncio.create_task(replica.log.get_next_version())
     await asyncio.sleep(0)

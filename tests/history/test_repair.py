@@ -1,6 +1,5 @@
 import asyncio
 import shutil
-from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -11,20 +10,22 @@ from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive import recovery
 from detnewton.storage.archive.backup import create_backup
+from detnewton.storage.archive.documents import find_heads
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import write_checksummed_file
-from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.head import build_legacy_head
 from detnewton.storage.archive.repair import Repairer
-from detnewton.storage.archive.schedules import ScheduleCopy, StatedRates
 from tests.history.replicas import FENCE, build_commit, flip_byte
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 
 def read_files(replica):
     paths = [path for name in ("blobs", "versions", "outcomes") for path in (replica.index.path / name).iterdir()]
-    return {path.relative_to(replica.index.path): path.read_bytes() for path in paths}
+    files = {path.relative_to(replica.index.path): path.read_bytes() for path in paths}
+    root_digest = replica.index.read_state().head.root_digest
+    superseded_digests = {head.root_digest for head in find_heads(replica.index.blobs)} - {root_digest}
+    return {path: data for path, data in files.items() if path.name not in superseded_digests}
 
 
 def has_files(replica, files):
@@ -119,14 +120,13 @@ async def test_records_survive_the_loss_of_each_disk_before_any_background_copy(
             assert sum(other.has_blobs(commit) for other in replicas) >= compute_majority(replica_count)
 
 
-@pytest.mark.parametrize("name", ["state", "schedules"])
-async def test_running_replica_rewrites_its_corrupt_metadata(start_replicas, name):
+async def test_running_replica_rewrites_its_corrupt_state(start_replicas):
     (replica,) = await start_replicas(1, maintenance_interval_seconds=0.02)
     await replica.append_commit()
     await replica.wait_until_complete(1)
-    content = (replica.index.path / name).read_bytes()
-    flip_byte(replica.index.path / name)
-    await wait_until_async(lambda: has_files(replica, {name: content}))
+    content = replica.index.state_path.read_bytes()
+    flip_byte(replica.index.state_path)
+    await wait_until_async(lambda: has_files(replica, {"state": content}))
 
 
 async def test_catch_up_waits_for_enough_peers_and_says_why(start_replicas):
@@ -230,8 +230,8 @@ async def test_single_replica_recovers_from_a_crash_before_indexing(start_replic
 async def test_unknown_format_version_is_refused(start_replicas, tmp_path):
     (replica,) = await start_replicas(1)
     await replica.stop()
-    write_checksummed_file(replica.index.state_path, b'{"format_version": 2}', tmp_path)
-    with pytest.raises(UnsupportedFormatError, match="format version 2"):
+    write_checksummed_file(replica.index.state_path, b'{"format_version": 3}', tmp_path)
+    with pytest.raises(UnsupportedFormatError, match="format version 3"):
         await replica.start()
 
 
@@ -264,7 +264,7 @@ async def create_stopped_replicas(start_replicas):
 
 
 def rewrite_history(index, first_version, last_version):
-    """Give `index` a history that diverges at `first_version`, and ends at `last_version`."""
+    """Give `index` a history that diverges at `first_version`, as after a restore by release 0.4.0."""
     digest = index.read_entry(first_version).entry.parent_digest
     for version in range(first_version, 6):
         entry = replace(index.read_entry(version).entry, committed_at=1.0, parent_digest=digest)
@@ -274,7 +274,8 @@ def rewrite_history(index, first_version, last_version):
         else:
             index.get_entry_path(version).unlink()
     index.state = index.read_state()
-    index.update_state(version=last_version, digest=digest, complete_version=last_version)
+    head = build_legacy_head(last_version, digest)
+    index.update_state(head=head, version=last_version, digest=digest, complete_version=last_version)
 
 
 @pytest.mark.parametrize("damaged_versions", [[2], [5], [1, 2, 3], [2, 3, 4, 5]])
@@ -303,44 +304,17 @@ async def test_entry_is_repaired_although_no_replica_has_its_child(start_replica
     assert (await replicas[0].history._archive.read_entry(2)).digest == expected.digest
 
 
-@pytest.mark.parametrize(
-    ("history", "revision", "is_adopted"),
-    [("equal", 0, True), ("diverged", 1, False), ("behind", 0, False), ("behind", 1, True)],
-)
-async def test_schedules_are_adopted_only_from_the_same_history(start_replicas, history, revision, is_adopted):
-    local, peer, _ = await create_stopped_replicas(start_replicas)
-    peer.index.write_schedules(ScheduleCopy(revision=revision, save_count=10))
-    if history != "equal":
-        rewrite_history(peer.index, 3 if history == "diverged" else 5, 4)
-    for replica in (local, peer):
-        await replica.serve_routes()
-    await local.history._archive.copy_entries(local.history._archive.peers[0])
-    assert local.index.read_schedules().save_count == (10 if is_adopted else 0)
-
-
-async def test_salvage_does_not_follow_a_shorter_history(start_replicas, tmp_path):
+@pytest.mark.parametrize("damaged_versions", [[3], [3, 5]])
+async def test_salvage_does_not_follow_a_shorter_history(start_replicas, tmp_path, damaged_versions):
     damaged, diverged, lost = await create_stopped_replicas(start_replicas)
     shutil.rmtree(lost.data_directory)
     rewrite_history(diverged.index, 3, 4)
-    flip_byte(damaged.index.get_entry_path(3))
+    for version in damaged_versions:
+        flip_byte(damaged.index.get_entry_path(version))
     with pytest.raises(InputError, match="different histories at version 4"):
         create_backup(damaged.data_directory.parent, tmp_path / "backup", skips_damaged=True)
 
 
-@expect_known_issue("an empty replica copies the history of the first peer that answers")
-async def test_empty_replica_can_leave_a_history_that_precedes_a_restore(start_replicas):
-    emptied, diverged, intact = await create_stopped_replicas(start_replicas)
-    rewrite_history(diverged.index, 3, 4)
-    shutil.rmtree(emptied.data_directory)
-    for replica in (emptied, diverged, intact):
-        await replica.serve_routes()
-    for peer in emptied.history._archive.peers:
-        with suppress(HistoryUnavailableError):
-            await emptied.history._archive.copy_entries(peer)
-    check_expectation(emptied.index.read_state().version == 5, emptied.index.read_state())
-
-
-@expect_known_issue("a read does not compare an intact entry file with its child's parent_digest")
 async def test_stored_entry_of_another_history_is_replaced(start_replicas):
     replicas = await create_stopped_replicas(start_replicas)
     expected = replicas[0].index.read_entry(2)
@@ -348,55 +322,14 @@ async def test_stored_entry_of_another_history_is_replaced(start_replicas):
     for replica in replicas:
         await replica.serve_routes()
     digest = (await replicas[0].history._archive.read_entry(2)).digest
-    check_expectation(digest == expected.digest, digest)
+    assert digest == expected.digest
 
 
-@expect_known_issue("only the first known digest is compared with the peers' chains")
 async def test_entry_is_repaired_despite_overlapping_damage(start_replicas):
     replicas = await create_stopped_replicas(start_replicas)
+    expected = replicas[0].index.read_entry(1)
     for replica, versions in zip(replicas, [(1, 2), (2, 3), (2, 3)], strict=True):
         await replica.serve_routes()
         for version in versions:
             flip_byte(replica.index.get_entry_path(version))
-    try:
-        await replicas[0].history._archive.read_entry(1)
-    except HistoryUnavailableError as error:
-        check_expectation(False, error)
-
-
-@expect_known_issue("the heads are not compared if the entry that has the digest is damaged")
-async def test_salvage_with_two_damaged_entries_does_not_follow_a_shorter_history(start_replicas, tmp_path):
-    damaged, diverged, lost = await create_stopped_replicas(start_replicas)
-    shutil.rmtree(lost.data_directory)
-    rewrite_history(diverged.index, 3, 4)
-    for version in (3, 5):
-        flip_byte(damaged.index.get_entry_path(version))
-    with suppress(InputError):
-        create_backup(damaged.data_directory.parent, tmp_path / "backup", skips_damaged=True)
-        digest = VersionIndex(tmp_path / "backup").read_entry(3).digest
-        check_expectation(digest != diverged.index.read_entry(3).digest, digest)
-
-
-@pytest.mark.parametrize(("is_catch_up", "revision", "expected"), [(True, 0, 7), (True, 1, 10), (False, 0, 10)])
-async def test_disk_that_precedes_a_restore_gives_up_its_schedules(start_replicas, is_catch_up, revision, expected):
-    old, peer, _ = await create_stopped_replicas(start_replicas)
-    old.index.write_schedules(ScheduleCopy(revision=revision, save_count=10))
-    rewrite_history(old.index, 5, 4)
-    peer.index.write_schedules(ScheduleCopy(save_count=7))
-    for replica in (old, peer):
-        await replica.serve_routes()
-    await old.history._archive.copy_entries(old.history._archive.peers[0], is_catch_up=is_catch_up)
-    assert old.index.read_state().version == 5
-    assert old.index.read_schedules().save_count == expected
-
-
-@expect_known_issue("a higher revision selects the whole copy")
-async def test_schedule_change_on_a_disk_that_precedes_a_restore_keeps_the_rates(start_replicas):
-    local, old, _ = await create_stopped_replicas(start_replicas)
-    local.index.write_schedules(ScheduleCopy(save_count=7, rates={"default": StatedRates({"hour-1": 0.5})}))
-    old.index.write_schedules(ScheduleCopy(revision=1, save_count=10))
-    rewrite_history(old.index, 5, 4)
-    for replica in (local, old):
-        await replica.serve_routes()
-    await local.history._archive.copy_entries(local.history._archive.peers[0], is_catch_up=True)
-    check_expectation(local.index.read_schedules().rates, "they are lost")
+    assert (await replicas[0].history._archive.read_entry(1)).digest == expected.digest

@@ -193,20 +193,20 @@ async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers
 
 
 async def test_replica_that_keeps_retrying_its_recovery_does_not_block_commits(start_replicas):
-    async def refuse_pages(request):
-        if "/pages/" in request.path:
-            raise web.HTTPServiceUnavailable(text="no pages")
+    async def refuse_state(request):
+        if request.path.endswith("/state"):
+            raise web.HTTPServiceUnavailable(text="no state")
 
     leader, other, recovering = await start_replicas()
     await leader.append_commit()
     await recovering.stop()
     shutil.rmtree(recovering.data_directory)
-    other.on_request = refuse_pages
+    other.on_request = refuse_state
     await recovering.serve_routes()
     catch_up = asyncio.create_task(recovering.history.catch_up())
     for _ in range(10):
         await leader.append_commit()
-    await wait_until_async(lambda: "no pages" in recovering.history.problem)
+    await wait_until_async(lambda: "no state" in recovering.history.problem)
     assert not catch_up.done()
     catch_up.cancel()
 

@@ -1,6 +1,7 @@
 """A restore keeps each model's last rejection, failure or cancellation."""
 
 import pytest
+from tests.history.test_schedules import restore_control
 
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
@@ -8,7 +9,6 @@ from detnewton.storage.archive.backup import restore_backup
 from detnewton.storage.archive.index import VersionIndex
 from tests.coordinator.test_queue import build_input
 from tests.history.test_gate_commands import run_retrain, write_hours
-from tests.history.test_schedules import restore_control
 from tests.support.waiting import wait_until
 
 

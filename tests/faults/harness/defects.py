@@ -87,7 +87,7 @@ def overstate_coverage():
 def acknowledge_before_majority():
     """The leader commits after its own write. The uploads to its peers continue in the background."""
 
-    async def replicate_in_background(blobs, local, peers):
+    async def replicate_in_background(blobs, local, peers, **_options):
         for peer in peers:
             peer.start_upload(blobs)
         await local.store_blobs(blobs)

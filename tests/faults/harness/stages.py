@@ -55,6 +55,14 @@ class ShieldedTransaction(enum.IntEnum):
     ANSWERED = enum.auto()
 
 
+def is_version_upload(*_arguments, uses_reserve):
+    return not uses_reserve
+
+
+def is_version_transaction(_appender, _fence, head, new_head, _subject):
+    return new_head.version > head.version
+
+
 def install_transaction_shield(control):
     """A stale leader cancels its commit. Whether the request has been sent by then is otherwise a race."""
     transact = appender.Appender._transact_with_retries
@@ -65,7 +73,7 @@ def install_transaction_shield(control):
         return is_applied
 
     async def transact_with_shield(*arguments):
-        if control.shielded_transaction == ShieldedTransaction.ARMED:
+        if control.shielded_transaction == ShieldedTransaction.ARMED and is_version_transaction(*arguments):
             return await asyncio.shield(transact_and_report(*arguments))
         return await transact(*arguments)
 
@@ -82,10 +90,12 @@ def install_breakpoints(control):
         if control.armed_stage == stage:
             asyncio.get_running_loop().call_later(_IN_FLIGHT_SECONDS, stop_at, stage)
 
-    def wrap_coroutine(owner, name, *, before=None, during=None, after=None):
+    def wrap_coroutine(owner, name, *, before=None, during=None, after=None, condition=None):
         original = getattr(owner, name)
 
         async def run_with_breakpoints(*arguments, **keywords):
+            if condition and not condition(*arguments, **keywords):
+                return await original(*arguments, **keywords)
             stop_at(before)
             stop_soon(during)
             result = await original(*arguments, **keywords)
@@ -110,9 +120,15 @@ def install_breakpoints(control):
     Hub.set_request, Hub.send_allocation = set_request_with_breakpoint, send_allocation_with_breakpoints
     wrap_coroutine(RetrainRunner, "_commit_round", before=Stage.ROUND_CLOSED, after=Stage.COMMIT_CONFIRMED)
     wrap_coroutine(VersionLog, "append_commit", before=Stage.STEP_COMPUTED)
-    wrap_coroutine(appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED)
     wrap_coroutine(
-        appender.Appender, "_transact_with_retries", during=Stage.TRANSACTION_IN_FLIGHT, after=Stage.TRANSACTION_APPLIED
+        appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED, condition=is_version_upload
+    )
+    wrap_coroutine(
+        appender.Appender,
+        "_transact_with_retries",
+        during=Stage.TRANSACTION_IN_FLIGHT,
+        after=Stage.TRANSACTION_APPLIED,
+        condition=is_version_transaction,
     )
     wrap_coroutine(
         MemberSupervisor,

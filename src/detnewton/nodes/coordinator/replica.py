@@ -107,6 +107,7 @@ class Replica:
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
             sequence_number=self.history.get_statistics().sequence_number,
+            cluster_id=self.history.get_statistics().cluster_id,
         )
 
     async def confirm_health(self) -> Health:

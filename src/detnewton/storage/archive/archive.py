@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -31,6 +31,8 @@ class Archive:
         self.peers = peers
         self.repaired_count = 0
         """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
+        self.document_blobs: Mapping[str, bytes] = {}
+        """The root and the documents that the follower holds, from which even a single replica repairs its files."""
 
     def get_peer_expired_version(self, peer_count: int) -> int:
         """Return the highest version whose records at least `peer_count` peers have reported as expired, or 0."""
@@ -63,7 +65,7 @@ class Archive:
     async def read_entry(self, version: int) -> EncodedEntry:
         """Return the entry of a version that the index covers."""
         try:
-            return await asyncio.to_thread(self.index.read_entry, version)
+            return await asyncio.to_thread(self.index.read_linked_entry, version)
         except CorruptFileError as error:
             encoded = await self._fetch_indexed_entry(version)
             if encoded is None:
@@ -160,17 +162,19 @@ class Archive:
         self.repaired_count += 1
 
     async def _fetch_indexed_entry(self, version: int) -> EncodedEntry | None:
-        """A peer's disk may precede a restore, so its chain must have a digest that is known here."""
-        known_version, known_digest = await asyncio.to_thread(self.index.find_known_digest, version)
+        """The peer's chain must have a digest that is known here: restores before release 0.5.0 kept `cluster_id`."""
+        known_digests = await asyncio.to_thread(lambda: dict(self.index.iterate_linked_digests(version)))
 
         async def fetch_from_same_history(peer: PeerArchive) -> EncodedEntry | None:
             entries: dict[int, EncodedEntry] = {}
-            for first_version in sorted({version, known_version, known_version + 1}):
+            for first_version in sorted({version, *known_digests, *(known + 1 for known in known_digests)}):
                 if first_version not in entries:
                     entries |= {item.entry.version: item for item in await peer.fetch_page(first_version)}
-                if version not in entries:
+                digests = {number: item.digest for number, item in entries.items()}
+                links = digests | {number - 1: item.entry.parent_digest for number, item in entries.items()}
+                if version not in entries or links[version] != digests[version]:
                     return None
-                if any(known_digest in (item.digest, item.entry.parent_digest) for item in entries.values()):
+                if links.items() & known_digests.items():
                     return entries[version]
             return None
 
@@ -178,6 +182,8 @@ class Archive:
 
     async def _fetch_blob(self, digest: str) -> bytes | None:
         """Download from the first peer that reports the blob, and from the next only if that download fails."""
+        if digest in self.document_blobs:
+            return self.document_blobs[digest]
         download_lock = asyncio.Lock()
         data: bytes | None = None
 

@@ -17,7 +17,10 @@ from detnewton.storage.archive.offline import open_indexes
 from detnewton.storage.archive.staleness import check_sources_current
 
 MAX_VERSION_GAP = 100_000
-_STALE_SOURCE_HINT = "back up a ready replica. If there can be none, stop all replicas first, or pass --skip-damaged"
+_STALE_SOURCE_HINT = (
+    "back up a ready replica, or a directory that contains the data directories of all stopped replicas. "
+    "To accept the loss of later changes, pass --allow-stale"
+)
 
 
 class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,21 +29,24 @@ class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
     byte_count: int
     """The size of the blobs."""
     omissions: list[str]
-    """What the source lacks, with `skips_damaged` or from an earlier release, or may lack if no replica answers."""
+    """What the source lacks, with `skips_damaged` or from an earlier release, or may lack, with `allows_stale`."""
 
 
-def create_backup(directory: Path, output_directory: Path, *, skips_damaged: bool = False) -> BackupReport:
+def create_backup(
+    directory: Path, output_directory: Path, *, skips_damaged: bool = False, allows_stale: bool = False
+) -> BackupReport:
     """Copy the history under `directory`, whose replicas may be running, into the empty `output_directory`.
 
     Every file is verified as it is read. One that is absent or corrupt is taken from another replica, or else fails
-    the backup, as does a source that is behind its deployment. With `skips_damaged`, they are listed as omissions.
+    the backup unless `skips_damaged`. So does a source that is not proven to be current, unless either option is set.
     """
     sources = _open_sources(directory, skips_damaged)
     with _create_history(output_directory) as target:
         try:
-            omissions = check_sources_current(sources)
+            check_sources_current(sources)
+            omissions = []
         except (HistoryUnavailableError, CorruptFileError) as error:
-            if not skips_damaged:
+            if not (skips_damaged or allows_stale):
                 raise HistoryUnavailableError(f"{error}; {_STALE_SOURCE_HINT}") from error
             omissions = [str(error)]
         omissions += HistoryCopy(sources, target, skips_damaged, skips_entries=skips_damaged).run()
@@ -54,9 +60,8 @@ def restore_backup(
 
     Readers refuse to go back, so each model that is published below `minimum_version` is republished above it, as
     it is above a lost version that may have replaced it. That includes a backup that ends above `minimum_version`,
-    because readers may have seen that number in the history of an earlier restore. A `minimum_version` that equals
-    the backup's version states that readers have seen this history alone.
-    The chain is the same on every replica, whichever blobs its copy lacks.
+    because readers may have seen that number in the history of an earlier restore.
+    The head, with its new `cluster_id`, is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
     sources = _open_sources(backup_directory, skips_damaged)
@@ -69,7 +74,7 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
-        if target.state.version and (minimum_version != target.state.version or copy.may_lack_publication):
+        if target.state.version:
             append_in_batches(target, _build_gap_entries(target, minimum_version, copy.may_lack_publication))
         start_new_cluster(target, target.state.head, target.read_root(target.state.head), minimum_version)
         target.update_state(is_authoritative=True)
@@ -81,7 +86,7 @@ def _open_sources(directory: Path, skips_damaged: bool) -> list[VersionIndex]:
         sources = open_indexes(directory, rebuilds_state=skips_damaged)
     except CorruptFileError as error:
         raise CorruptFileError(f"{error}; {OPTION_HINT}") from error
-    if not any(source.state.version for source in sources):
+    if not any(source.state.version or source.state.head.sequence_number for source in sources):
         raise InputError(f"{directory} holds no saved version")
     return sources
 

@@ -65,13 +65,13 @@ def select_written_until(blobs: BlobDirectory, digests: set[str], sequence_numbe
     return {digest for digest, header in _read_headers(blobs, digests).items() if int(header[2]) <= sequence_number}
 
 
-def find_heads(blobs: BlobDirectory, entry_digest: str | None) -> list[Head]:
-    """Return the heads of the intact roots that name `entry_digest`, oldest first. Some may be unconfirmed."""
+def find_heads(blobs: BlobDirectory) -> list[Head]:
+    """Return the heads of the intact roots, oldest first. Some may be unconfirmed."""
     heads = []
     for digest, header in _read_headers(blobs, blobs.list_digests() if blobs.path.is_dir() else set()).items():
         with suppress(CorruptFileError):
-            if header[1] == b"root" and (head := decode_root(blobs.read_blob(digest)).head).digest == entry_digest:
-                heads.append(replace(head, root_digest=digest))
+            if header[1] == b"root":
+                heads.append(replace(decode_root(blobs.read_blob(digest)).head, root_digest=digest))
     return sorted(heads, key=lambda head: head.sequence_number)
 
 

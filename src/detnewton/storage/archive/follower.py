@@ -14,7 +14,7 @@ from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.storage.archive.archive import Archive
-from detnewton.storage.archive.documents import Root, get_blob_content
+from detnewton.storage.archive.documents import Root, collect_document_digests, decode_root, get_blob_content
 from detnewton.storage.archive.entry import Channel, EncodedEntry, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.head import HEAD_KEY, Head, read_head, replace_head
@@ -74,13 +74,15 @@ class Follower:
         async with self._advance_lock:
             if head.sequence_number > self.head.sequence_number:
                 self._index.check_same_cluster(head)
-                (root, documents), entries = await asyncio.gather(self._load_documents(head), self._find_entries(head))
+                (root, blobs), entries = await asyncio.gather(self._load_document_blobs(head), self._find_entries(head))
                 await self._archive.local.run_write(partial(self._index.append_entries, entries, head))
                 if head.version > self.head.version:
                     latest = await self._archive.read_resolved_entry(head.version)
                     _check_same_digest(head, latest.digest, "this replica")
                     self.channel_entries, self.latest = await self._load_channel_entries(latest.entry), latest
-                self.head, self.root, self.documents = head, root, documents
+                if root.documents != self.root.documents:
+                    self.documents = self._decode_documents(root, blobs)
+                self.head, self.root, self._archive.document_blobs = head, root, blobs
                 self.changes.notify_waiters()
             elif head.is_newer_than(self.head):
                 self.head = head
@@ -159,14 +161,22 @@ class Follower:
                 )
         await self._archive.local.run_write(partial(self._index.update_state, is_authoritative=False))
 
-    async def _load_documents(self, head: Head) -> tuple[Root, Mapping[str, bytes]]:
-        root = await self._archive.read_root(head)
-        if root.documents == self.root.documents:
-            return root, self.documents
-        contents = {digest: self.documents[name] for name, digest in self.root.documents.items()}
-        blobs = await self._archive.read_document_blobs(set(root.documents.values()) - contents.keys())
-        contents |= {digest: get_blob_content(blob) for digest, blob in blobs.items()}
-        return root, MappingProxyType({name: contents[digest] for name, digest in root.documents.items()})
+    async def _load_document_blobs(self, head: Head) -> tuple[Root, dict[str, bytes]]:
+        """Return the root of `head`, and its blob and those of its documents, once the local disk holds them."""
+        if head.root_digest is None:
+            return Root(), {}
+        blobs = {**self._archive.document_blobs, **await self._archive.read_document_blobs({head.root_digest})}
+        root = decode_root(blobs[head.root_digest])
+        digests = collect_document_digests(head, root)
+        blobs |= await self._archive.read_document_blobs(digests - blobs.keys())
+        return root, {digest: blobs[digest] for digest in digests}
+
+    def _decode_documents(self, root: Root, blobs: Mapping[str, bytes]) -> Mapping[str, bytes]:
+        """An unchanged document remains the same object, so that a reader can cache what it has decoded."""
+        known = {digest: self.documents[name] for name, digest in self.root.documents.items()}
+        return MappingProxyType(
+            {name: known.get(digest) or get_blob_content(blobs[digest]) for name, digest in root.documents.items()}
+        )
 
     async def _find_entries(self, head: Head) -> list[EncodedEntry]:
         """Return the entries between the index and `head`. A long gap is first copied from a peer."""

@@ -51,6 +51,12 @@ def start_new_cluster(target: VersionIndex, source_head: Head, root: Root, *argu
         target.blobs.get_path(source_head.root_digest).unlink(missing_ok=True)
 
 
+def _find_digest(index: VersionIndex, version: int) -> str | None:
+    with suppress(CorruptFileError):
+        return index.find_linked_digest(version) or index.read_entry(version).digest
+    return None
+
+
 def _build_divergence_error(source: VersionIndex, other: VersionIndex, version: int) -> InputError:
     return InputError(
         f"{source.path} and {other.path} hold different histories at version {version}; "
@@ -202,9 +208,12 @@ class HistoryCopy:
         """In place of a damaged entry, the copy could otherwise follow a shorter history that diverges there."""
         longest = max(self._sources, key=lambda source: source.state.version)
         for source in self._sources:
-            version, digest = longest.find_known_digest(source.state.version)
-            if version == source.state.version and digest is not None and source.state.digest not in (None, digest):
-                raise _build_divergence_error(source, longest, version)
+            for version in range(source.state.version, 0, -1):
+                digests = {_find_digest(source, version), _find_digest(longest, version)}
+                if None not in digests:
+                    if len(digests) > 1:
+                        raise _build_divergence_error(source, longest, version)
+                    break
 
     def _copy_version(self, encoded: EncodedEntry) -> EncodedEntry:
         version = encoded.entry.version

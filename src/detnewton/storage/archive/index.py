@@ -3,7 +3,7 @@
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -67,6 +67,7 @@ class VersionIndex:
 
     def __init__(self, data_directory: Path, state: IndexState | None = None) -> None:
         self.path = data_directory / HISTORY_DIRECTORY_NAME
+        self.store_path = data_directory / "consensus"
         self.state_path = self.path / "state"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
@@ -80,7 +81,7 @@ class VersionIndex:
 
     def has_store(self) -> bool:
         """Only a replica has a store beside its history. The others are backups, or have never been started."""
-        return (self.path.parent / "consensus").is_dir()
+        return self.store_path.is_dir()
 
     def get_entry_path(self, version: int) -> Path:
         return self.versions_path / f"{version:012d}"
@@ -122,14 +123,28 @@ class VersionIndex:
             raise CorruptFileError(f"{path} holds version {encoded.entry.version}, expected version {version}")
         return encoded
 
-    def find_known_digest(self, first_version: int) -> tuple[int, str | None]:
-        """Return a version from `first_version` on, with the digest that its intact child or the state gives it."""
-        state, distance = self.state, 1
-        while first_version + distance <= state.version:
-            with suppress(CorruptFileError):
-                return first_version + distance - 1, self.read_entry(first_version + distance).entry.parent_digest
-            distance *= 2
-        return state.version, state.digest
+    def read_linked_entry(self, version: int) -> EncodedEntry:
+        """As `read_entry`, which also accepts an intact file of another history. Earlier releases could store one."""
+        encoded = self.read_entry(version)
+        if self.find_linked_digest(version) not in (None, encoded.digest):
+            raise CorruptFileError(f"{self.get_entry_path(version)} is not linked to the rest of the history")
+        return encoded
+
+    def find_linked_digest(self, version: int) -> str | None:
+        """Return the digest that the state or the child of `version` gives it, or None if that file is damaged."""
+        if version == (state := self.state).version:
+            return state.digest
+        with suppress(CorruptFileError):
+            return self.read_entry(version + 1).entry.parent_digest
+        return None
+
+    def iterate_linked_digests(self, first_version: int) -> Iterator[tuple[int, str]]:
+        """Yield versions from `first_version` to the last, at doubling distances, each with its linked digest."""
+        last_version = self.state.version
+        versions = {min(first_version + 2**power - 1, last_version) for power in range(last_version.bit_length() + 1)}
+        for version in sorted(versions):
+            if digest := self.find_linked_digest(version):
+                yield version, digest
 
     def get_outcome_path(self, retrain_id: str) -> Path:
         return self._outcomes_path / compute_digest(retrain_id.encode())
@@ -159,7 +174,7 @@ class VersionIndex:
         """Give `state` a head at its last entry. The oldest root that names a committed entry is committed too."""
         if state.head.version == state.version:
             return state
-        if heads := find_heads(self.blobs, state.digest):
+        if heads := [head for head in find_heads(self.blobs) if head.digest == state.digest]:
             return msgspec.structs.replace(state, head=heads[0])
         with suppress(CorruptFileError):
             if self.read_entry(state.version).entry.format_version < FIRST_FORMAT_WITH_ROOT:
@@ -212,11 +227,9 @@ class VersionIndex:
             )
 
     def _check_on_chain(self, head: Head, new_entries: Sequence[EncodedEntry]) -> None:
-        digests = {self.state.version: self.state.digest} | {item.entry.version: item.digest for item in new_entries}
-        if head.version not in digests and head.version >= self.state.head.version:
-            with suppress(CorruptFileError):
-                digests[head.version] = self.read_entry(head.version + 1).entry.parent_digest
-        if (head.version, head.digest) not in digests.items():
+        digests = {0: None} | {item.entry.version: item.digest for item in new_entries}
+        digest = digests[head.version] if head.version in digests else self.find_linked_digest(head.version)
+        if digest != head.digest or head.version < self.state.head.version:
             raise HistoryUnavailableError(
                 f"the history diverges: commit {head.sequence_number} has version {head.version} with digest "
                 f"{head.digest}, which does not continue {self.path}"

@@ -47,14 +47,14 @@ def _rebuild_state(index: VersionIndex) -> IndexState:
         index.read_state()
         return state
     version = max((int(path.name) for path in index.versions_path.glob("[0-9]" * 12)), default=0)
-    digest, heads = None, find_heads(index.blobs, None) if version == 0 else []
+    digest, heads = None, [Head()]
     with suppress(CorruptFileError):
-        last = index.read_entry(version)
-        digest, heads = last.digest, find_heads(index.blobs, last.digest)
-        if not heads and last.entry.format_version < FIRST_FORMAT_WITH_ROOT:
+        digest = (last := index.read_entry(version)).digest
+        if last.entry.format_version < FIRST_FORMAT_WITH_ROOT:
             heads = [build_legacy_head(version, digest)]
+    heads += [head for head in find_heads(index.blobs) if head.version == version and digest in (None, head.digest)]
     # The newest root may be unconfirmed, but an older one may lack a confirmed write.
-    return replace(state, version=version, digest=digest, head=heads[-1] if heads else Head())
+    return replace(state, version=version, digest=digest, head=heads[-1])
 
 
 def _find_indexes(directory: Path, prefix: str) -> list[VersionIndex]:

@@ -42,6 +42,8 @@ class HistoryStatistics(msgspec.Struct, frozen=True, kw_only=True):
     record_bytes: int
     repaired_count: int
     sequence_number: int
+    cluster_id: str | None
+    """None while the disk holds no commit."""
 
 
 class History:
@@ -80,6 +82,7 @@ class History:
             record_bytes=self._collector.record_bytes if self._collector else 0,
             repaired_count=self._archive.repaired_count,
             sequence_number=self._index.state.head.sequence_number,
+            cluster_id=self._index.state.head.committed_cluster_id,
         )
 
     async def store_replica_list(self, replicas: ReplicaList) -> None:

@@ -13,36 +13,53 @@ import aiohttp
 import msgspec
 
 from detnewton.api import Health
+from detnewton.config.consensus import compute_majority
 from detnewton.storage.archive import offline
+from detnewton.storage.archive.documents import find_heads
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.replica_list import ReplicaList
+from detnewton.storage.consensus.directory import DATABASE_NAME
 
 _TIMEOUT = aiohttp.ClientTimeout(total=15, sock_connect=5)
 """A replica without a quorum takes up to 10 s to answer."""
 _POLL_INTERVAL_SECONDS = 0.05
 _RETRY_INTERVAL_SECONDS = 0.5
+_MAX_REPLICA_COUNT = 5
 
 
-def check_sources_current(sources: Sequence[VersionIndex]) -> list[str]:
-    """Raise `HistoryUnavailableError` if a running replica has, or may have, a change that `sources` lack.
+def check_sources_current(sources: Sequence[VersionIndex]) -> None:
+    """Raise `HistoryUnavailableError` unless running replicas, or a majority of the disks, prove `sources` current.
 
-    Advances the states of running sources. Returns a notice if no replica is listed or answers.
+    Advances the states of running sources. A backup is no part of a deployment, and needs no proof.
     """
     listing_sources = [source for source in sources if source.replica_list_path.exists()]
-    version = max(source.state.version for source in sources)
-    consequence = f"if one continued after the source had stopped, it has versions above {version}"
-    if not listing_sources:
-        cause = "no replica was asked, because history/replicas is missing, as it is before release 0.4.0"
-        return [f"{cause}: {consequence}"] if any(source.has_store() for source in sources) else []
-    if len((replicas := _read_replica_list(listing_sources)).urls) <= len(listing_sources):
-        return []
-    answers = _collect_answers(replicas)
-    if not answers:
-        return [f"no replica answers: {consequence}"]
-    for health in answers:
-        _wait_for_changes(sources, health)
-    return []
+    disks = [source for source in sources if source in listing_sources or source.has_store()]
+    if listing_sources:
+        replicas = _read_replica_list(listing_sources)
+        replica_count, cause = len(replicas.urls), "no replica answers"
+        if len(disks) < replica_count and (answers := _collect_answers(replicas)):
+            for health in answers[-1:] if answers[-1].is_ready else answers:
+                _wait_for_changes(sources, health)
+            return
+    else:
+        is_single = any((source.store_path / DATABASE_NAME).exists() for source in sources)
+        replica_count = 1 if is_single else _MAX_REPLICA_COUNT
+        cause = "no replica can be asked, because history/replicas is missing, as it is before release 0.4.0"
+    if 0 < len(disks) < replica_count and not _has_current_majority(disks, replica_count):
+        version = max(source.state.version for source in sources)
+        raise HistoryUnavailableError(
+            f"{cause}: if one continued after the source had stopped, it has versions above {version} or other changes"
+        )
+
+
+def _has_current_majority(disks: Sequence[VersionIndex], replica_count: int) -> bool:
+    """A commit after the newest head of a majority would have left its root on one of those disks."""
+    heads = [disk.state.head for disk in disks if disk.state.head.sequence_number]
+    if len(heads) < compute_majority(replica_count):
+        return False
+    sequence_number = max(head.sequence_number for head in heads)
+    return all(head.sequence_number <= sequence_number for disk in disks for head in find_heads(disk.blobs))
 
 
 def _read_replica_list(sources: Sequence[VersionIndex]) -> ReplicaList:
@@ -106,6 +123,10 @@ async def _fetch_health(
 
 
 def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
+    if any(source.state.head.is_foreign_to(health.cluster_id) for source in sources):
+        raise HistoryUnavailableError(
+            f"a restore separates the source from {health.replica}, which has cluster_id {health.cluster_id}"
+        )
     deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
     while missing := _describe_missing_changes(sources, health):
         if time.monotonic() >= deadline:

@@ -65,6 +65,8 @@ class EtcdStore(Store):
         self._timeouts = timeouts
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
+        self._last_entries: dict[str, StoreEntry] = {}
+        """By key, since the member last became ready: a restart can reuse revisions."""
         self._raft_term = 0
         self._minimum_voter_count = minimum_voter_count
         self._has_enough_voters = True
@@ -72,6 +74,8 @@ class EtcdStore(Store):
 
     def set_problem(self, problem: str | None) -> None:
         """While `problem` is not None, every request fails at once with that message, and watches are silent."""
+        if problem != self._problem:
+            self._last_entries.clear()
         self._problem = problem
         self._problem_changes.notify_waiters()
 
@@ -234,11 +238,17 @@ class EtcdStore(Store):
         return entries
 
     def _decode_entry(self, item: KeyValue) -> StoreEntry:
+        """A revision's value never changes. That reveals damage with a valid checksum before a comparison."""
         try:
-            return decode_entry(item)
+            entry = decode_entry(item)
+            last = self._last_entries.get(entry.key, entry)
+            if self._problem is None and last.revision == entry.revision and last.value != entry.value:
+                raise CorruptValueError(f"etcd's value of {entry.key!r} has changed without a write: a disk is corrupt")
         except CorruptValueError as error:
             self.corruption = str(error)
             raise
+        self._last_entries[entry.key] = entry
+        return entry
 
     def check_ready(self) -> None:
         if self._problem is not None:
