@@ -46,10 +46,10 @@ def run_setting(seed, hour_count):
 
     trainer = Trainer(**settings)
     run_hour(trainer, max_row_count, "")
-    served = trainer.model, trainer.checkpoint
+    served = trainer.model, trainer.baseline
     for factor in 10 ** -generator.uniform(0.3, 3, 12):
         run_hour(trainer, factor * max_row_count, "after a large hour")
-        trainer.model, trainer.checkpoint = served
+        trainer.model, trainer.baseline = served
     trainer = Trainer(**settings)
     row_count = math.exp(generator.uniform(math.log(max_row_count / 300), math.log(max_row_count / 4)))
     click_ratio = row_count / row_share * click_rate / feature_count

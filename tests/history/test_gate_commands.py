@@ -7,7 +7,6 @@ import pytest
 
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -31,8 +30,8 @@ def read_published_checkpoint(index, version):
     return index.read_entry(version).entry.get_state("default").published_checkpoint
 
 
-@pytest.mark.parametrize(("field", "measure"), [("reference_digest", "click_rate"), ("digest", "baseline")])
-def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, field, measure):
+@pytest.mark.parametrize("field", ["reference_digest", "digest"])
+def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, field):
     data_directory = write_hours(tmp_path / "data", 4, unfit_hours={1})
     cluster = start_cluster(data_directory, "--curvature", "pooled", replica_count=1)
     version = run_retrain(cluster, 0).version
@@ -44,11 +43,7 @@ def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, f
 
     cluster = start_cluster(data_directory, "--curvature", "pooled", replica_count=1)
     status = run_retrain(cluster, 1)
-    assert status.state == "rejected" and measure in {check.measure for check in status.gate.failed_checks}
-    status = run_retrain(cluster, 2)
-    assert status.state == ("rejected" if measure == "baseline" else "published")
-    if measure == "baseline":
-        cluster.client.override_gate(status.id)
+    assert status.state == "rejected" and "click_rate" in {check.measure for check in status.gate.failed_checks}
     assert run_retrain(cluster, 3).state == "published"
 
 
@@ -91,18 +86,14 @@ def revert_after_expiry(start_cluster, tmp_path, mistake):
 def test_revert_to_an_expired_version_does_not_judge_by_a_mistake(start_cluster, tmp_path, mistake):
     cluster = revert_after_expiry(start_cluster, tmp_path, mistake)
     assert run_retrain(cluster, 2).state == "rejected"
-    status = run_retrain(cluster, 3)
-    if mistake:
-        assert "baseline" in {check.measure for check in status.gate.failed_checks}
-        cluster.client.override_gate(status.id)
+    assert run_retrain(cluster, 3).state == "published"
     model = cluster.client.get_model()
     assert model.snapshot == "hour-3" and "hour-2" not in model.older_snapshots
 
 
-@expect_known_issue("the only retained baseline is that of the mistake")
 def test_healthy_hour_needs_no_override_after_a_revert_to_an_expired_version(start_cluster, tmp_path):
     status = run_retrain(revert_after_expiry(start_cluster, tmp_path, "label"), 3)
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason
 
 
 def test_revert_to_an_expired_version_withdraws_a_rewrite_of_its_own_snapshot(start_cluster, tmp_path):

@@ -19,6 +19,8 @@ from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Rejection, Submission, WorkerMessage
 from detnewton.retrain.replay import verify_record
 from detnewton.scheduler.planning import Planner
+from detnewton.verdicts.baseline import Baseline
+from detnewton.verdicts.review import ReviewContext
 from tests.retrain.invariants import InvariantChecker
 from tests.retrain.rows import Rows
 from tests.retrain.simulated_worker import SimulatedWorker, WorkerSpec, compute_fingerprint
@@ -324,6 +326,7 @@ class Simulation:
         resumed = self._result.commits[-1] if self._result.commits else None
         source = resumed or self.published
         names = Counter(tuple(rows.get_feature_names()) for rows in self._window[0].values()).most_common(1)[0][0]
+        baseline = Baseline.decode_blob(self.published.baseline) if self.published else Baseline()
         start = RetrainStart(
             retrain_id=self._retrain_id,
             spec=self._spec,
@@ -331,6 +334,7 @@ class Simulation:
             epoch=self._epoch,
             age_seconds=self.now,
             published_model=self.published and self.published.model,
+            review_context=ReviewContext(baseline=baseline),
             initial_model=self._initial_model,
             checkpoint=resumed and self.blobs[resumed.checkpoint_digest],
             table_blobs=self.blobs,

@@ -7,7 +7,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RetrainState
-from detnewton.verdicts.baseline import decode_baseline
+from detnewton.legacy.gate_baseline import convert_checkpoint
 from tests.retrain.datasets import assert_optimal, generate_hour, generate_rows
 from tests.retrain.simulated_worker import WorkerSpec
 from tests.retrain.simulation import Rows, Simulation, build_dataset, split_rows
@@ -165,11 +165,12 @@ def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation
     baseline = {"click_rate": 0.2, "site_click_rates": {}, "normalized_entropy": 0.9}
     checkpoint = {"format_version": 1, "settings": {"negative_sampling_rate": 0.5}, "gate_baseline": baseline}
     simulation.blobs["old"] = encode_value(checkpoint)
-    simulation.published = replace(simulation.published, checkpoint_digest="old")
+    converted = convert_checkpoint(simulation.blobs["old"])
+    simulation.published = replace(simulation.published, checkpoint_digest="old", baseline=converted.encode_blob())
     shards = generate_hour(1)
     for rows in shards.values():
         drop_clicks(rows)
-    assert decode_baseline(simulation.blobs["old"]).traffic[0].click_rate == pytest.approx((1 / 9, 1 / 9))
+    assert converted.traffic[0].click_rate == pytest.approx((1 / 9, 1 / 9))
     assert "clicks are missing" in simulation.run_retrain(shards).outcome.reason
 
 

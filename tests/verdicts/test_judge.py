@@ -3,6 +3,7 @@ import pytest
 from scipy.special import expit
 
 from detnewton.formats.codec import encode_value
+from detnewton.legacy.gate_baseline import convert_checkpoint
 from tests.verdicts.ordinary_traffic import generate_ordinary_hours
 from tests.verdicts.trainer import Hour, Trainer
 
@@ -173,7 +174,7 @@ def test_a_late_snapshot_need_not_have_a_site_that_started_after_it():
 def test_the_baseline_of_an_earlier_release_judges_the_whole_window():
     trainer = Trainer(window=4)
     baseline = {"click_rate": 0.155, "site_click_rates": {}, "normalized_entropy": 0.87, "effective_click_count": 2000}
-    trainer.checkpoint = encode_value({"format_version": 2, "gate_baseline": baseline})
+    trainer.baseline = convert_checkpoint(encode_value({"format_version": 2, "gate_baseline": baseline}))
     hours = [build_hour(0, intercept=-4.0), build_hour(1, intercept=-4.0), build_hour(2, strength=0.0), build_hour(3)]
     result = trainer.run_retrain(hours)
     assert (result.violations, sorted(result.skipped)) == ([], ["hour-0", "hour-1", "hour-2"])

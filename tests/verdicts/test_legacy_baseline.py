@@ -8,6 +8,7 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
+from detnewton.legacy.gate_baseline import convert_checkpoint
 from detnewton.verdicts.review import Review
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Trainer, summarize_rows
@@ -38,7 +39,7 @@ def encode_checkpoint(format_version, hours):
 @pytest.mark.parametrize("format_version", [1, 2])
 def test_the_sites_of_the_last_hour_are_required(format_version):
     trainer = Trainer()
-    trainer.checkpoint = encode_checkpoint(format_version, [build_hour(0)])
+    trainer.baseline = convert_checkpoint(encode_checkpoint(format_version, [build_hour(0)]))
     assert "site 'south' has no rows" in trainer.run_retrain([build_hour(1, sites=SITES[:3])]).violations[0]
     assert trainer.run_retrain([build_hour(2)]).violations == []
 
@@ -47,18 +48,15 @@ def test_the_sites_of_the_last_hour_are_required(format_version):
 @pytest.mark.parametrize("label", ["label", "conversion"])
 def test_the_baseline_holds_only_for_its_label(format_version, label):
     trainer = Trainer(label=label)
-    trainer.checkpoint = encode_checkpoint(format_version, [build_hour(0)])
+    trainer.baseline = convert_checkpoint(encode_checkpoint(format_version, [build_hour(0)]))
     assert bool(trainer.run_retrain([build_hour(1, intercept=-4.0)]).violations) == (label == "label")
 
 
-def test_the_hours_of_the_last_window_stay_unless_they_were_rewritten():
+def test_the_hours_of_the_last_window_are_judged_again():
     trainer, hours = Trainer(window=5), [build_hour(0, intercept=-4.0), build_hour(1), build_hour(2)]
-    trainer.checkpoint = encode_checkpoint(2, hours[::-1])
-    hours[1] = build_hour(1, intercept=-4.0)
-    for number in (3, 4):
-        hours.append(build_hour(number))
-        result = trainer.run_retrain(hours)
-        assert (result.violations, result.model.older_snapshots[-2:]) == ([], ["hour-2", "hour-0"])
+    trainer.baseline = convert_checkpoint(encode_checkpoint(2, hours[::-1]))
+    result = trainer.run_retrain([*hours, build_hour(3)])
+    assert (result.violations, result.model.older_snapshots) == ([], ["hour-2", "hour-1"])
 
 
 def test_the_audit_derives_no_scoring_for_an_earlier_ungated_retrain_with_an_offset():

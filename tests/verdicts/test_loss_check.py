@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from detnewton.verdicts.baseline import WithdrawnSnapshots
-from detnewton.verdicts.review import ReviewContext
+from detnewton.verdicts.baseline import build_unknown_baseline
 from tests.verdicts.population import Population
 from tests.verdicts.trainer import Hour, Trainer
 
@@ -93,24 +92,13 @@ def test_the_sample_does_not_follow_the_order_of_the_rows():
 
 
 @pytest.mark.parametrize("row_count", [2000, 50_000])
-def test_row_count_stands_in_for_the_volume_after_a_revert_to_an_expired_version(row_count):
+def test_row_count_stands_in_for_the_volume_of_a_model_without_a_baseline(row_count):
     population, trainer = Population(10, 60, 0.1), Trainer()
     served = trainer.run_retrain([population.draw_hour(50_000)]).model
     trainer.run_retrain([population.draw_hour(50_000)])
-    withdrawn = WithdrawnSnapshots(served_version=1, indices=frozenset([1]))
-    trainer.model, trainer.context = served, ReviewContext(withdrawn_snapshots=withdrawn, served_row_count=50_000)
+    trainer.model, trainer.baseline = served, build_unknown_baseline(served)
     result = trainer.run_retrain([population.draw_hour(row_count)])
     assert bool(result.violations) == (row_count == 2000) == (measure_increase(population, result, served) > 0.01)
-
-
-def test_an_unreadable_baseline_rejects_until_an_override():
-    population, trainer = Population(8, 4, 0.1), Trainer()
-    trainer.run_retrain([population.draw_hour(5000)])
-    trainer.checkpoint = b""
-    rejected = trainer.run_retrain([population.draw_hour(5000)])
-    assert "cannot be read" in rejected.violations[0]
-    trainer.publish_result(rejected)
-    assert trainer.run_retrain([population.draw_hour(5000)]).violations == []
 
 
 @pytest.mark.xfail(strict=True, reason="at 3 clicks for each feature, models of equal volume differ by 5% by chance")

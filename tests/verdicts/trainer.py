@@ -17,6 +17,7 @@ from detnewton.optimizer.responses import Response, RoundInputs
 from detnewton.optimizer.start import create_state
 from detnewton.optimizer.update import apply_round
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.verdicts.baseline import Baseline
 from detnewton.verdicts.judge import judge_round
 from detnewton.verdicts.ledger import UnfitSnapshotsError
 from detnewton.verdicts.review import Review, ReviewContext, start_review
@@ -62,12 +63,15 @@ class Trainer:
         self.context = ReviewContext()
         self.down_sites = set()
         """Their splits are excluded."""
-        self.checkpoint = self.model = None
+        self.baseline, self.model = Baseline(), None
         self._unfit_snapshots = set()
 
     def run_retrain(self, hours, is_absent=lambda round_number, hour, site: False):
         """Retrain on the window that ends with the last of `hours`, and publish the model unless it is rejected."""
-        result, context = Result(), replace(self.context, configured_sites=self.configured_sites)
+        result, context = (
+            Result(),
+            replace(self.context, baseline=self.baseline, configured_sites=self.configured_sites),
+        )
         newest, *older = hours[: -self.settings.window - 1 : -1]
         while result.model is None:
             skipped_snapshots = self._unfit_snapshots.union(result.skipped)
@@ -83,12 +87,12 @@ class Trainer:
         return result
 
     def publish_result(self, result):
-        self.model, self.checkpoint = result.model, encode_value({"review": result.review})
+        self.model, self.baseline = result.model, Baseline.decode_blob(result.review.baseline.encode_blob())
 
     def _run_attempt(self, window, context, is_absent, result):
         settings, names, reference, update = self.settings, window[0].feature_names, None, None
         catalogs = [Catalog(snapshot=f"hour-{hour.number}", shards=[], digest=str(id(hour))) for hour in window]
-        review = start_review(catalogs, settings, names, None, self.checkpoint, context)
+        review = start_review(catalogs, settings, names, None, context)
         state = create_state(settings, names, initial_model=self.model, published_model=self.model, previous=None)
         state = replace(state, snapshot_query=review.build_query(settings))
         sources = [(age, site, rows) for age, hour in enumerate(window) for site, rows in hour.splits.items()]

@@ -22,6 +22,7 @@ from detnewton.retrain.round import Round
 from detnewton.retrain.split_reports import build_split_reports
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.baseline import Baseline
 from detnewton.verdicts.judge import judge_round
 from detnewton.verdicts.totals import SnapshotTotals, SplitReport, sum_snapshots
 
@@ -43,6 +44,8 @@ class CommitDraft:
     """The other new blobs, by digest."""
     reference_digest: str | None
     parent: Checkpoint
+    baseline: Baseline | None
+    """Set in the round in which the model converges."""
 
     def encode_record(self) -> Commit:
         record, blob = self.record, encode_value(self.record)
@@ -58,6 +61,7 @@ class CommitDraft:
             checkpoint_digest=record.checkpoint_digest,
             reference_digest=self.reference_digest,
             dependency_digests=sorted({*blobs, *inputs, *references}),
+            baseline=self.baseline.encode_blob() if self.baseline else None,
         )
 
 
@@ -126,7 +130,8 @@ class ClosedRound:
             blobs[reference_digest] = update.reference_blob
         if parent.checkpoint.optimizer.round_count == 0:
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
-        return CommitDraft(record, blobs, reference_digest, parent.checkpoint), result
+        baseline = checkpoint.review.baseline if checkpoint.review and outcome and model.converged else None
+        return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline), result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None

@@ -74,3 +74,5 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     """The reference blob that the checkpoint names. It must be retained with the checkpoint."""
     dependency_digests: list[str]
     """Every blob that `replay.verify_record` reads for this record, and the checkpoint's, the new ones included."""
+    baseline: bytes | None = None
+    """`Baseline.encode_blob` of a converged model, for its entry."""

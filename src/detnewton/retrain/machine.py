@@ -52,7 +52,7 @@ from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
-from detnewton.verdicts.baseline import Omission, decode_baseline
+from detnewton.verdicts.baseline import Omission
 from detnewton.verdicts.omission import build_substitute
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
@@ -367,12 +367,11 @@ class RetrainMachine:
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
         substitute = omission = None
         if start.published_model and not start.review_context.is_independent:
-            is_withdrawn = bool(start.review_context.withdrawn_snapshots)
             substitute, omission = build_substitute(
                 start.published_model,
                 previous.checkpoint.optimizer if previous else _decode_optimizer_state(start.previous_checkpoint),
                 previous.reference if previous else None,
-                decode_baseline(None if is_withdrawn else start.previous_checkpoint).served,
+                start.review_context.baseline.served,
                 start.spec.get_requested_settings(),
                 feature_names,
                 encoding,
@@ -402,7 +401,7 @@ class RetrainMachine:
         self, feature_names: list[str], encoding: Encoding | None, omission: Omission | None = None
     ) -> Review:
         start, settings, names = self._start, self._start.spec.settings, sorted(feature_names)
-        arguments = start.previous_checkpoint, start.review_context, omission, start.spec.snapshot_ages
+        arguments = start.review_context, omission, start.spec.snapshot_ages
         return start_review(start.window.catalogs, settings, names, encoding, *arguments)
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:

@@ -1,15 +1,14 @@
-"""What a model remembers of its accepted snapshots. It is in the published checkpoint, so a revert restores it."""
+"""What a model remembers of its accepted snapshots. It is in the version's entry, so a revert restores it."""
 
-import math
 import zlib
 from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from detnewton.formats.codec import decode_value
-from detnewton.formats.gate_baseline import GateBaseline, decode_gate_baseline, decode_legacy_window
-from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Bounds, Traffic, bound_click_rate
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.model import Model
+from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Traffic
 from detnewton.verdicts.units import ColumnScales
 
 _SAMPLED_SNAPSHOT_STRIDE = 7
@@ -62,28 +61,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Of the snapshots of its window."""
     omission: Omission | None = None
     row_count: int | None = None
-    """`Model.row_count`, which stands in for its volume after its checkpoint has expired."""
+    """`Model.row_count`, which stands in for its volume if `Baseline.is_lost`."""
     constant_offset: ConstantOffset | None = None
-
-
-class Widening(msgspec.Struct, frozen=True, eq=False, array_like=True):
-    """The last change of a column's deviation that entered `Baseline.scales` without passing the gate."""
-
-    version: int
-    """See `Traffic.version`."""
-    scales: list[ColumnScales] | None
-    """The units in use before it. None if they are unknown."""
-    previous_version: int = 0
-    """That of the widening before it."""
-
-
-class WithdrawnSnapshots(msgspec.Struct, frozen=True):
-    """How the model in service differs from the other model whose checkpoint is the published one."""
-
-    served_version: int
-    """That of the round that computed the model in service."""
-    indices: frozenset[int]
-    """The items of `Baseline.traffic` that the model in service may not have accepted."""
 
 
 class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
@@ -107,103 +86,29 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     compatible_keys: list[str] = []
     """Of the snapshots that have the input columns of `column_digest`, in the units in use."""
     served: ServedFit = ServedFit()
-    sampling_rates: dict[str, float] = {}
-    """The negative sampling rate of the first and the last snapshot of each run of snapshots that share one."""
-    legacy_sizes: dict[str, tuple[float, float]] = {}
-    """`LegacyWindow.snapshot_sizes`, which stand in for `accepted_keys` in the first retrain after an upgrade."""
     is_lost: bool = False
-    """A model is in service, but its accepted snapshots are unknown."""
-    widening: Widening | None = None
+    """A model is in service, but its accepted snapshots are unknown. Its own predictions replace them."""
 
-    def withdraw_snapshots(self, withdrawn: WithdrawnSnapshots) -> "Baseline":
-        """Return what also holds for the model in service, whose own baseline has expired.
+    def encode_blob(self) -> bytes:
+        return zlib.compress(encode_value(self))
 
-        If the units have ever been replaced, or were widened twice after that model, nothing shows which it has.
-        """
-        if not withdrawn.indices:
-            return replace(self, effective_click_counts=[], served=ServedFit())
-        version, widening, scales = withdrawn.served_version, self.widening, self.scales
-        traffic = [
-            item.restore_sites(version) for index, item in enumerate(self.traffic) if index not in withdrawn.indices
-        ]
-        if not traffic or len(scales) > 1:
-            return Baseline(is_lost=True)
-        if widening and widening.version > version:
-            if widening.scales is None or widening.previous_version > version:
-                return Baseline(is_lost=True)
-            scales, widening = widening.scales, Widening(widening.previous_version, None)
-        return Baseline(
-            label=self.label,
-            configured_sites=self.configured_sites,
-            traffic=traffic,
-            feature_names=self.feature_names,
-            scales=scales,
-            widening=widening,
-            are_scales_stale=self.are_scales_stale,
-            provisional_columns=self.provisional_columns,
-        )
+    @classmethod
+    def decode_blob(cls, blob: bytes) -> "Baseline":
+        return decode_value(zlib.decompress(blob), cls)
 
 
-def append_traffic(accepted: Sequence[Traffic], added: Traffic, has_passed: bool = True) -> list[Traffic]:
-    """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position.
+def build_unknown_baseline(model: Model) -> Baseline:
+    """Return the baseline of a model in service that has no stored one."""
+    return Baseline(label=model.label, served=ServedFit(row_count=model.row_count), is_lost=True)
 
-    If it `has_passed` the checks, it also keeps its version, so that a revert does not withdraw it.
-    """
+
+def append_traffic(accepted: Sequence[Traffic], added: Traffic) -> list[Traffic]:
+    """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position."""
     number = accepted[-1].number + 1 if accepted else 0
     for index, item in enumerate(accepted):
         is_same_content = item.key == added.key if item.key else item.click_rate == added.click_rate
         if item.snapshot == added.snapshot and is_same_content:
-            version = item.version if has_passed else added.version
-            added = replace(added, number=item.number, version=version, retirements=item.retirements)
-            return [*accepted[:index], added, *accepted[index + 1 :]]
+            return [*accepted[:index], replace(added, number=item.number), *accepted[index + 1 :]]
     traffic = [*accepted, replace(added, number=number)]
     sampled = [item for item in traffic[:-RECENT_SNAPSHOT_COUNT] if item.number % _SAMPLED_SNAPSHOT_STRIDE == 0]
     return sampled[-_SAMPLED_SNAPSHOT_COUNT:] + traffic[-RECENT_SNAPSHOT_COUNT:]
-
-
-class _PartialReview(msgspec.Struct):
-    baseline: Baseline
-    keys: list[str] = []
-
-
-class _PartialCheckpoint(msgspec.Struct):
-    review: _PartialReview | None = None
-
-
-def decode_baseline(checkpoint_blob: bytes | None) -> Baseline:
-    """Return the baseline in a published checkpoint of any release, or an empty one if there is no checkpoint."""
-    if checkpoint_blob is None:
-        return Baseline()
-    try:
-        if review := decode_value(checkpoint_blob, _PartialCheckpoint).review:
-            return replace(review.baseline, served=replace(review.baseline.served, keys=review.keys))
-        if stored := decode_gate_baseline(checkpoint_blob):
-            return _convert_baseline(stored, checkpoint_blob)
-    except (msgspec.DecodeError, zlib.error):
-        return Baseline(is_lost=True)
-    return Baseline()
-
-
-def _convert_baseline(stored: GateBaseline, checkpoint_blob: bytes) -> Baseline:
-    label, row_counts, sizes = decode_legacy_window(checkpoint_blob)
-    *older, newest = (_convert_hour(hour) for hour in (stored.before_override, stored) if hour)
-    shares = {site: row_counts[site] / row_counts.total() for site in newest.site_click_rates if row_counts[site]}
-    return Baseline(
-        label=label,
-        traffic=[*older, replace(newest, site_shares=shares)],
-        effective_click_counts=list(filter(None, [stored.effective_click_count])),
-        legacy_sizes=sizes,
-    )
-
-
-def _convert_hour(hour: GateBaseline) -> Traffic:
-    click_count, information = hour.effective_click_count or math.inf, None
-
-    def bound_rate(click_rate: float, site_count: int) -> Bounds:
-        return bound_click_rate(click_rate, click_count / (hour.click_rate or 1.0) / site_count)
-
-    if hour.normalized_entropy is not None:
-        root, margin = math.sqrt(max(0.0, 1 - hour.normalized_entropy)), 1.5 / math.sqrt(click_count)
-        information = max(0.0, root - margin) ** 2, (root + margin) ** 2
-    site_rates = {site: bound_rate(rate, len(hour.site_click_rates)) for site, rate in hour.site_click_rates.items()}
-    return Traffic("", bound_rate(hour.click_rate, 1), site_rates if len(site_rates) > 1 else {}, {}, information)

@@ -5,7 +5,6 @@ stage reports all its unfit snapshots together.
 """
 
 import dataclasses
-import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -20,7 +19,7 @@ from detnewton.optimizer.responses import Response
 from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
+from detnewton.verdicts.baseline import ServedFit, append_traffic
 from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
@@ -42,10 +41,6 @@ from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_
 
 _MEDIAN_CLICK_RATIO = 0.7
 """Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
-_LOST_BASELINE = (
-    "the accepted snapshots of the model in service cannot be read, so the snapshot cannot be judged; "
-    "check the model and run `detnewton model override`"
-)
 
 
 class Judgement(NamedTuple):
@@ -109,7 +104,7 @@ class _Judge:
         review, baseline, settings = self._review, self._baseline, self._settings
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
-        newest = replace(observations[0].summarize_traffic(), version=review.first_version)
+        newest = observations[0].summarize_traffic()
         if peers and peers[0].offset and not checks:  # The snapshots of a first window have confirmed their median.
             newest = replace(newest, offset=peers[0].offset)
         if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
@@ -117,8 +112,6 @@ class _Judge:
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
-        if baseline.is_lost:
-            checks.append(FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=_LOST_BASELINE))
         comparison = self._add_information(observations[0])
         has_current = self._update.state.current_point is not None
         if has_current and (loss_check := check_loss(comparison, settings.gate_max_loss_increase)):
@@ -127,24 +120,21 @@ class _Judge:
             checks.insert(0, loss_check)
         report = build_report(self._update, settings, comparison, checks)
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
-        traffic = [item.retire_sites(absent_sites, review.first_version) for item in traffic]
-        widening = baseline.widening
-        if self._columns.deviation_changes and (checks or not settings.gate):
-            widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
+        traffic = [item.retire_sites(absent_sites) for item in traffic]
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, newest, has_passed=not checks),
+            traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
-            widening=widening,
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
-            legacy_sizes={},
             is_lost=False,
-            served=comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(),
+            served=replace(
+                comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(), keys=review.keys
+            ),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
@@ -363,16 +353,12 @@ class _Judge:
             older_peers = [build_median_traffic([*summaries, observations[0].summarize_traffic()])]
         for age in sorted(observations.keys() - {0}, reverse=True):
             checks = self._list_failed_checks(observations, age, older_peers, traffic)
-            # Release 0.2.0 has judged the click rates of its window, but only the entropy of all snapshots together.
-            is_excused = self._is_in_legacy_window(age) and all(
-                check.measure is not GateMeasure.NORMALIZED_ENTROPY for check in checks
-            )
             if not checks:
                 added = self._remove_closed_sites(observations[age].summarize_traffic(), age)
                 # Only a published model's newest snapshot adds an offset level. This one may have been rejected.
                 offset = next((item.offset for item in traffic if item.key == added.key), None)
-                traffic = append_traffic(traffic, replace(added, offset=offset, version=self._review.first_version))
-            elif not is_excused:
+                traffic = append_traffic(traffic, replace(added, offset=offset))
+            else:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)
         if self._verdicts:
@@ -391,13 +377,12 @@ class _Judge:
         earlier = accepted.get(added.snapshot, newest)
         return added.retire_sites(added.site_shares.keys() - newest.site_shares.keys() - earlier.site_shares.keys())
 
-    def _is_in_legacy_window(self, age: int) -> bool:
-        sizes, totals = self._baseline.legacy_sizes.get(self._review.snapshots[age]), self._totals[age].overall
-        return sizes is not None and all(map(math.isclose, sizes, (totals.row_count, totals.click_weight_sum)))
-
     def _list_failed_checks(
         self, observations: dict[int, Observation], age: int, peers: list[Traffic], traffic: list[Traffic]
     ) -> list[FailedCheck]:
+        if self._baseline.is_lost and observations[age].predicted_rates:
+            losses = self._comparison
+            peers = [observations[age].predict_traffic(losses.served_optimism / losses.entropy if losses else 1.0)]
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])

@@ -72,7 +72,7 @@ class LossComparison:
         return self.served.omission is not None and self.served.omission.changes_inputs
 
     @property
-    def _entropy(self) -> float:
+    def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
 
     @cached_property
@@ -156,7 +156,7 @@ class LossComparison:
         margins = self.score_center + SNAPSHOT_BINS.compute_midpoints()
         margin_shift = solve_margin_shift(margins, non_clicks + clicks, float(clicks.sum()))
         loss = non_clicks @ np.logaddexp(0, margins + margin_shift) + clicks @ np.logaddexp(0, -margins - margin_shift)
-        return ConstantOffset(margin_shift, max(0.0, float(loss) - self.window.candidate) / self._entropy)
+        return ConstantOffset(margin_shift, max(0.0, float(loss) - self.window.candidate) / self.entropy)
 
     def bound_change(self, ages: Collection[int]) -> float:
         """Return a lower bound on the relative change of the log-loss on the traffic of the snapshots `ages`."""
@@ -169,7 +169,7 @@ class LossComparison:
     def _estimate_worth(self, current_loss: float) -> _Worth:
         if (omission := self.served.omission) is None:
             return _Worth()
-        share = min((omission.loss_increase or 0.0) * self._entropy / current_loss, _MAX_OMITTED_SHARE)
+        share = min((omission.loss_increase or 0.0) * self.entropy / current_loss, _MAX_OMITTED_SHARE)
         increase = max(share / (1 - share), self._bound_information_loss() if omission.columns else 0.0)
         optimism = omission.parameter_share * self.served_optimism / current_loss
         upper_bound = increase if omission.is_bounded and omission.loss_increase is not None else math.inf

@@ -22,7 +22,7 @@ from detnewton.optimizer.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import Baseline, Omission, WithdrawnSnapshots, decode_baseline
+from detnewton.verdicts.baseline import Baseline, Omission
 from detnewton.verdicts.ledger import compute_snapshot_key
 from detnewton.verdicts.units import ColumnScales, DeviationChange
 
@@ -30,16 +30,13 @@ from detnewton.verdicts.units import ColumnScales, DeviationChange
 class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     """What only the coordinator knows."""
 
+    baseline: Baseline = Baseline()
+    """That of the model in service."""
     configured_sites: list[str] = []
     failed_check: FailedCheck | None = None
     """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
     is_independent: bool = False
     """`snapshots.independent_windows`"""
-    withdrawn_snapshots: WithdrawnSnapshots | None = None
-    """Set if the published checkpoint is that of another model than the one in service."""
-    first_version: int = 0
-    """See `Review`."""
-    served_row_count: int | None = None
 
 
 class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -79,8 +76,6 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
 
     It is stored because the audit derives each request from it, and earlier releases did not score such rows.
     """
-    first_version: int = 0
-    """The log's next version when the retrain started. It exceeds that of each earlier model, but not its own."""
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -143,15 +138,12 @@ def start_review(
     settings: TrainingSettings,
     feature_names: list[str],
     encoding: Encoding | None,
-    previous_checkpoint: bytes | None,
     context: ReviewContext,
     omission: Omission | None = None,
     snapshot_ages: tuple[int, ...] = (),
 ) -> Review:
-    """`feature_names` are in the optimizer's order. `previous_checkpoint` is that of the model in service."""
-    baseline = decode_baseline(previous_checkpoint)
-    if context.withdrawn_snapshots:
-        baseline = baseline.withdraw_snapshots(context.withdrawn_snapshots)
+    """`feature_names` are in the optimizer's order."""
+    baseline = context.baseline
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, omission = Baseline(), None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
@@ -161,7 +153,6 @@ def start_review(
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
 
-    widening = baseline.widening
     return Review(
         baseline=replace(
             baseline,
@@ -170,9 +161,8 @@ def start_review(
             traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
             feature_names=feature_names if settings.window > 1 or baseline.scales else [],
             scales=select_columns(baseline.scales),
-            widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
-            served=replace(baseline.served, omission=omission, row_count=context.served_row_count),
+            served=replace(baseline.served, omission=omission),
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=[catalog.snapshot for catalog in catalogs],
@@ -180,6 +170,5 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
-        first_version=context.first_version,
         measures_offset=settings.offset is not None and not context.is_independent,
     )

@@ -34,22 +34,6 @@ Bounds = tuple[float, float]
 """A confidence interval of about 3 standard deviations on each side."""
 
 
-class Retirement(msgspec.Struct, frozen=True, array_like=True):
-    """What an override has removed from a `Traffic`."""
-
-    version: int
-    """See `Traffic.version`."""
-    site_shares: dict[str, float]
-    holder_counts: dict[str, int]
-
-    def remove_sites(self, sites: Collection[str | None]) -> "Retirement":
-        return Retirement(
-            self.version,
-            {site: share for site, share in self.site_shares.items() if site not in sites},
-            {site: count for site, count in self.holder_counts.items() if site not in sites},
-        )
-
-
 class Traffic(msgspec.Struct, frozen=True, array_like=True):
     """What is remembered of an accepted snapshot. It describes the rows before their non-clicks were sampled."""
 
@@ -68,32 +52,14 @@ class Traffic(msgspec.Struct, frozen=True, array_like=True):
     holder_counts: dict[str, int] = {}
     """`SnapshotTotals.holder_counts` of the sites that shared rows with another."""
     offset: OffsetLevel | None = None
-    version: int = 0
-    """`Review.first_version` of the retrain that accepted it, or 0 if that is unknown."""
-    retirements: list[Retirement] = []
+    """Checkpoints of format 4 have two more items, which decoding ignores."""
 
-    def retire_sites(self, sites: Collection[str | None], version: int = 0) -> "Traffic":
-        """With a `version`, `restore_sites` can undo it. Without one, it also makes earlier retirements permanent."""
-        shares = {site: share for site, share in self.site_shares.items() if site in sites}
-        counts = {site: count for site, count in self.holder_counts.items() if site in sites}
-        retirements = [*self.retirements, Retirement(version, shares, counts)]
-        if not version:
-            retirements = [item.remove_sites(sites) for item in self.retirements]
+    def retire_sites(self, sites: Collection[str | None]) -> "Traffic":
         return replace(
             self,
             site_shares={site: share for site, share in self.site_shares.items() if site not in sites},
             holder_counts={site: count for site, count in self.holder_counts.items() if site not in sites},
-            retirements=[item for item in retirements if item.site_shares or item.holder_counts],
         )
-
-    def restore_sites(self, served_version: int) -> "Traffic":
-        """Undo the retirements that came after `served_version`."""
-        shares, counts = self.site_shares, self.holder_counts
-        for item in self.retirements:
-            if item.version > served_version:
-                shares, counts = item.site_shares | shares, item.holder_counts | counts
-        retirements = [item for item in self.retirements if item.version <= served_version]
-        return replace(self, site_shares=shares, holder_counts=counts, retirements=retirements)
 
 
 class Replication(NamedTuple):
@@ -146,6 +112,14 @@ class Observation:
             holder_counts={site: self.totals.holder_counts.get(site, 0) for site in sorted(shared_counts)},
             offset=self.offset.level if self.offset else None,
         )
+
+    def predict_traffic(self, served_optimism: float) -> Traffic:
+        """Return what the model in service expects of these rows. `served_optimism` is relative to the log-loss."""
+        rate, information = remove_sampling(self.predicted_rates[None], self.sampling_rate), None
+        if self.information and self.information.expected is not None:
+            level = max(0.0, self.information.expected - served_optimism)
+            information = level, level
+        return Traffic("", (rate, rate), {}, {}, information)
 
     def list_failed_checks(
         self,

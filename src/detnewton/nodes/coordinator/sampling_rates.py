@@ -16,7 +16,6 @@ from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, i
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
-from detnewton.verdicts.baseline import decode_baseline
 
 _MAX_REMEMBERED_COUNT = 2000
 """It exceeds the number of snapshots that the largest window looks back."""
@@ -27,7 +26,7 @@ RateSource = tuple[str, tuple[str | None, ...]]
 
 def decode_published_rates(published_model: Model | None, checkpoint: bytes | None) -> dict[str, float]:
     """Return the rates that a model's publication has recorded. `checkpoint` is that of `published_model`."""
-    rates = decode_baseline(checkpoint).sampling_rates.copy()
+    rates = dict[str, float]()
     if model := published_model:
         if (rate := model.negative_sampling_rate) == 1:  # A model of release 0.2.0 or earlier does not state it.
             rate = decode_sampling_rate(checkpoint or b"") or rate

@@ -22,7 +22,6 @@ from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import MAX_PAGE_LENGTH
-from detnewton.verdicts.baseline import decode_baseline
 
 
 async def read_earlier_publications(term: LeaderTerm, retrain: RetrainInput) -> list[Publication]:
@@ -121,7 +120,7 @@ async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
         original = await term.log.read_version(entry.copied_version or entry.version) or entry
         if retrain.modified_at > original.committed_at:
             return
-        first_version = await _read_acceptance_version(term, retrain, entry) or original.version
+        first_version = original.version
         if entry.is_operator_choice:
             first_version = min(first_version, (original.source_version or 0) + 1)
         count = min(original.version - first_version, MAX_PAGE_LENGTH)
@@ -134,17 +133,6 @@ async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
                 f"version {lost.version} is lost; to replace the model in service anyway, set allow_older "
                 "(--allow-older)",
             )
-
-
-async def _read_acceptance_version(term: LeaderTerm, retrain: RetrainInput, published: Entry) -> int | None:
-    """Return `Traffic.version` of the files of `retrain`, unless its snapshot is that of `published` or older."""
-    snapshot, head = published.decode_model().snapshot, term.log.get_channel(Channel.HEAD) or published
-    checkpoint = head.get_state(published.model_name).published_checkpoint
-    if checkpoint is None or retrain.spec.snapshot == snapshot or is_older(retrain.spec.snapshot, snapshot):
-        return None
-    blobs = await term.log.read_blobs([checkpoint.digest]) or {}
-    traffic = decode_baseline(blobs.get(checkpoint.digest)).traffic
-    return next((item.version for item in traffic if item.key == retrain.snapshot_key), None)
 
 
 async def _compare_legacy_record(

@@ -16,8 +16,11 @@ from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormat
 from detnewton.storage.archive.files import Digest, Document
 from detnewton.storage.archive.migration import migrate_version_1_entry
 
-ENTRY_FORMAT_VERSION = 4
-"""Version 3 has more values than version 2. Version 4 adds partial entries, placeholders, lost blobs and versions."""
+ENTRY_FORMAT_VERSION = 5
+"""Version 3 has more values than version 2. Version 4 adds partial entries, placeholders, lost blobs and versions.
+
+Version 5 adds `Entry.baseline`.
+"""
 
 
 class Channel(enum.StrEnum):
@@ -108,6 +111,8 @@ class Entry(Document, frozen=True, kw_only=True):
     outcome: Outcome | None
     summary: msgspec.Raw
     model: msgspec.Raw
+    baseline: bytes | None = None
+    """The release gate's inputs while this converged model is in service. A republish copies it."""
 
     def get_state(self, model_name: str) -> ModelState:
         return self.models[model_name] if self.is_partial else self.models.get(model_name, ModelState())
@@ -258,6 +263,7 @@ def build_round_entry(
             outcome=commit.outcome,
             summary=msgspec.Raw(msgspec.json.encode(commit.summary)),
             model=msgspec.Raw(msgspec.json.encode(commit.model)),
+            baseline=commit.baseline,
         ),
         parent,
     )
@@ -297,6 +303,7 @@ def build_republish_entry(
             outcome=None,
             summary=msgspec.Raw(b"null"),
             model=msgspec.Raw(msgspec.json.encode(replace(source.decode_model(), version=version))),
+            baseline=source.baseline,
         ),
         parent,
     )
@@ -321,6 +328,7 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
         outcome=None,
         summary=msgspec.Raw(b"null"),
         model=msgspec.Raw(msgspec.json.encode(replace(template.decode_model(), version=version, converged=False))),
+        baseline=None,
     )
 
 
