@@ -157,13 +157,14 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return [*self.encoding.list_numeric_names(), *offset_names], self.encoding.list_categorical_names()
 
     def change_encoding(self, encoding: Encoding) -> Model:
-        """Return the nearest model with the features of `encoding`, for a warm start or a comparison."""
+        """Return the nearest model with the features of `encoding`, for a warm start."""
         from detnewton.terms import match_coefficients
 
         return msgspec.structs.replace(
             self,
             feature_names=encoding.list_feature_names(),
             coefficients=match_coefficients(self.scorer.feature_terms, encoding),
+            offset_column=None,  # It may have become a feature.
             standard_errors=None,
             encoding=encoding,
             format_version=ENCODED_FORMAT_VERSION,

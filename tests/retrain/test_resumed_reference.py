@@ -21,7 +21,7 @@ class FailoverAfterSecondRound(simulation.Faults):
 
 
 def test_retrain_that_discards_its_checkpoint_has_the_published_hessian(monkeypatch):
-    cluster, references, build_substitute = simulation.Simulation(should_verify=False), [], machine.build_substitute
+    cluster, references, create_state = simulation.Simulation(should_verify=False), [], machine.create_state
     cluster.run_retrain(generate_files(4, 10_000_000), curvature="pooled")
     published_blob = cluster.blobs[cluster.published.reference_digest]
 
@@ -33,11 +33,11 @@ def test_retrain_that_discards_its_checkpoint_has_the_published_hessian(monkeypa
             started._create_parent(start.window.feature_names)
         return started
 
-    def record_reference(model, state, reference, *arguments):
-        references.append(reference)
-        return build_substitute(model, state, reference, *arguments)
+    def record_reference(*arguments, previous, **options):
+        references.append(previous and previous.reference_digest)
+        return create_state(*arguments, previous=previous, **options)
 
     monkeypatch.setattr(simulation, "RetrainMachine", start_machine)
-    monkeypatch.setattr(machine, "build_substitute", record_reference)
+    monkeypatch.setattr(machine, "create_state", record_reference)
     cluster.run_retrain(generate_files(4, 10_000_000, seed=1), faults=FailoverAfterSecondRound(), curvature="pooled")
     assert [reference is not None for reference in references] == [True, True]

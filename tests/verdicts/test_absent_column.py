@@ -1,4 +1,4 @@
-"""A column of the model in service has left the files, and the stored fit cannot replace it by a regression."""
+"""A column of the model in service has left the files, and its checkpoint or its Hessian is lost."""
 
 import numpy as np
 import pytest
@@ -7,7 +7,6 @@ from scipy.special import expit
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
 from tests.history.test_gate_commands import read_published_checkpoint, run_retrain
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
 
@@ -46,11 +45,10 @@ def start_without_stored_fit(start_cluster, tmp_path, loss):
 @pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
 def test_hour_without_most_clicks_is_rejected(start_cluster, tmp_path, loss):
     status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 2)
-    assert status.state == "rejected" and "cannot be compared" in status.reason
+    assert status.state == "rejected" and "clicks are missing" in status.reason
 
 
-@expect_known_issue("nothing can replace the absent column in the model in service")
 @pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
 def test_healthy_hour_is_published(start_cluster, tmp_path, loss):
     status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 3)
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason

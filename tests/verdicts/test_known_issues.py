@@ -9,7 +9,6 @@ from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts import test_judge
 from tests.verdicts.test_culprits import change_column
 from tests.verdicts.test_offsets import build_hour, start_trainer
-from tests.verdicts.test_substitute import PRIOR_FEATURE, PRIOR_OFFSET, Hours, hours  # noqa: F401
 from tests.verdicts.trainer import Hour, Trainer
 
 
@@ -55,41 +54,6 @@ def test_a_wrong_offset_is_rejected_in_the_first_retrain_after_an_upgrade():
     result.review = replace(result.review, baseline=replace(baseline, traffic=traffic))
     trainer.publish_result(result)
     check_expectation(trainer.run_retrain(wrong_hours).violations, "published")
-
-
-@expect_known_issue("the gain from a new intercept is no credit against an omitted column")
-def test_a_better_model_without_a_valuable_column_is_published_as_a_sale_starts(hours):  # noqa: F811
-    hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
-    status, increase = hours.run_retrain(40_000, {"intercept": 0.0}, features=["x0"])
-    assert increase < -0.05
-    assert status.state == "published" or "omit its column 'prior'" in status.reason, status.reason
-    check_expectation(status.state == "published", status.reason)
-
-
-@expect_known_issue("without a stored constant, a fall in predictability counts as the offset's worth")
-def test_a_worthless_offset_without_a_stored_constant_may_be_dropped_in_a_less_predictable_hour(hours):  # noqa: F811
-    """The offset's mean is beyond the histogram, so that no constant is stored, as in earlier releases."""
-    traffic = {"prior_mean": -14.0, "intercept": 12.0, "prior_deviation": 0.01}
-    hours.run_retrain(100_000, traffic | {"slope": 1.5}, **PRIOR_OFFSET)
-    status, increase = hours.run_retrain(100_000, traffic, features=["x0"])
-    assert increase < 0
-    assert status.state == "published" or "omit its column 'prior'" in status.reason, status.reason
-    check_expectation(status.state == "published", status.reason)
-
-
-@expect_known_issue("earlier releases score no rows without the gate, so nothing values the offset")
-def test_an_offset_may_be_replaced_after_an_ungated_retrain_of_an_earlier_release(start_cluster, tmp_path):
-    """An independent window is not scored without the gate either."""
-    (tmp_path / "data").mkdir()
-    arguments = tmp_path / "data", "--workers=1"
-    retrains = Hours(start_cluster(*arguments, "--set=snapshots.independent_windows=true", replica_count=1))
-    retrains.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)
-    retrains.cluster.stop()
-    retrains.cluster = start_cluster(*arguments, replica_count=1)
-    status, increase = retrains.run_retrain(40_000, {}, **PRIOR_FEATURE)
-    assert increase < 0.005
-    assert status.state == "published" or "cannot be compared" in status.reason, status.reason
-    check_expectation(status.state == "published", status.reason)
 
 
 @expect_known_issue("the coefficient is biased toward 1 while the features explain the offset")

@@ -14,6 +14,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 
 FileKey = tuple[str, int, str, int, int]
@@ -55,6 +56,8 @@ class CachedSplit:
     snapshot: str
     verification: object = None
     """The `SplitSource.verification` that precedes its loads."""
+    corrections: tuple[Correction, ...] = ()
+    """Those that its chunks have. They also serve a source that needs none."""
     chunks: dict[int, SplitRows] = field(default_factory=dict)
     """Those in memory, by index."""
     chunk_summaries: list[ChunkSummary] = field(default_factory=list)
@@ -72,8 +75,8 @@ class CachedSplit:
     decoded_row_count: float = 0.0
     """The progress of the chunk that is being loaded."""
 
-    def is_verified_for(self, source: SplitSource) -> bool:
-        return source.verification in (None, self.verification)
+    def is_valid_for(self, source: SplitSource) -> bool:
+        return source.verification in (None, self.verification) and source.corrections in ((), self.corrections)
 
     @property
     def path(self) -> str:
@@ -114,8 +117,8 @@ class SplitCache:
         key = SplitKey(get_row_key(source), columns)
         cached = self._splits.get(key)
         has_other_columns = cached and source.age == 0 and cached.allows_other_columns and not cached.has_exact_features
-        if cached is None or has_other_columns or not cached.is_verified_for(source):
-            cached = self._splits[key] = CachedSplit(key, source.snapshot, source.verification)
+        if cached is None or has_other_columns or not cached.is_valid_for(source):
+            cached = self._splits[key] = CachedSplit(key, source.snapshot, source.verification, source.corrections)
         cached.snapshot = source.snapshot
         cached.allows_other_columns |= source.age > 0
         return cached

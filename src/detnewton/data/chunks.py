@@ -27,6 +27,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, has
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.corrections import Correction
 
 _TASK_BYTES = 15 * 2**20
 """Of loaded rows. A thread reads about as much of the file at once."""
@@ -74,6 +75,8 @@ class Segment:
     roles: RoleReader
     holdout_fraction: float
     holdout_seed: int
+    corrections: tuple[Correction, ...] = ()
+    """Those whose columns the file has."""
 
     @property
     def rows(self) -> range:

@@ -18,6 +18,7 @@ import xxhash
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
+from detnewton.data.corrections import compute_corrections, select_readable_corrections
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
@@ -38,6 +39,7 @@ from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 from detnewton.scoring import fold_column_name
 
@@ -88,6 +90,7 @@ class SplitSource(NamedTuple):
     is_backup: bool
     verification: Callable[[], None] | None = None
     """Raises unless the files have the expected content. Only rows that were loaded after an equal one are reused."""
+    corrections: tuple[Correction, ...] = ()
 
     def check_unchanged(self) -> None:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
@@ -318,9 +321,10 @@ class SplitReader:
         tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
+                schema = _Schema(table)
                 try:
                     with _PLAN_LOCK:
-                        plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
+                        plan = _plan_columns(schema, self._settings, self._feature_names, self._encoding)
                 except InputError:
                     if is_empty_file(file):
                         continue
@@ -328,7 +332,9 @@ class SplitReader:
                 # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
                 name = entry.path if table.path == file.path else ""
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())
-                spans = read_split_spans(table, [*get_role_columns(self._settings), *plan.input_names], split)
+                corrections = _select_corrections(schema, self.source.corrections)
+                names = [*get_role_columns(self._settings), *plan.input_names, *(c.column_name for c in corrections)]
+                spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
                     spans = iter(listed_spans := list(spans))
                     row_count += sum(span.row_count for span in listed_spans)
@@ -345,7 +351,7 @@ class SplitReader:
                     count = math.ceil(segment.peak_byte_count / max_byte_count)
                     bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
                     for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
-                        yield replace(segment, span=part)
+                        yield replace(segment, span=part, corrections=corrections)
 
     def load_chunk(
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
@@ -363,7 +369,10 @@ class SplitReader:
             lock = threading.Lock() if self.has_large_pages else None
             segments = [replace(item, span=encode_span(item.span, self._encoding, lock)) for item in chunk.segments]
             loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
-            return loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
+            rows, summary = loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
+            if self.source.corrections:
+                rows.set_corrections(np.concatenate(list(map(compute_corrections, chunk.segments))))
+            return rows, summary
 
     def check_unchanged(self) -> None:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
@@ -401,6 +410,11 @@ class _Schema:
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, _Schema) and self._key == other._key
+
+
+@lru_cache(maxsize=8)
+def _select_corrections(schema: _Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
+    return select_readable_corrections(schema.table, corrections)
 
 
 @lru_cache(maxsize=8)

@@ -381,7 +381,7 @@ class SplitPipeline:
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
         reader = SplitReader(
-            source,
+            source._replace(corrections=cached.corrections),
             *cached.key.columns,
             is_direct=is_direct,
             count_bytes=self._count_read_bytes,
@@ -659,7 +659,7 @@ def _is_unchanged(split: PipelineSplit, source: SplitSource, columns: ColumnKey)
     old, key = split.source, split.cached.key
     has_same_rows = (old.split, old.files) == (source.split, source.files) or key.rows == get_row_key(source)
     has_same_role = (old.snapshot, old.age, key.columns) == (source.snapshot, source.age, columns)
-    return has_same_rows and has_same_role and split.cached.is_verified_for(source)
+    return has_same_rows and has_same_role and split.cached.is_valid_for(source)
 
 
 def _evict_chunks(splits: Iterable[PipelineSplit], byte_count: float) -> float:

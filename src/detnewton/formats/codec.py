@@ -11,8 +11,8 @@ import numpy as np
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 4
-"""Of round records and checkpoints. The same structs decode versions 2 and 3, with defaults for the added fields."""
+FORMAT_VERSION = 5
+"""Of round records and checkpoints. The same structs decode versions 2 to 4, with defaults for the added fields."""
 
 _ENCODED_BATCH_SIZE = 4096
 

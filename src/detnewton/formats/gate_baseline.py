@@ -1,4 +1,4 @@
-"""What checkpoints without a `verdicts.review.Review` remember of the last published hour. It is only read."""
+"""The release gate's state in checkpoints of formats 1 to 4. It is only read."""
 
 import zlib
 from collections import Counter
@@ -49,7 +49,6 @@ class _Shard(msgspec.Struct):
 class _LegacyRows(_SettingsHolder):
     shards: list[_Shard] = []
     """Only in format version 1, which has none of the following."""
-    snapshots: list[str] = []
     split_table: bytes = b""
     included_splits: list[int] = []
 
@@ -60,25 +59,20 @@ class LegacyWindow(NamedTuple):
     label: str | None
     site_row_counts: Counter[str]
     """Of the newest snapshot."""
-    snapshot_sizes: dict[str, tuple[float, float]]
-    """Each snapshot's training row count and click weight sum."""
 
 
 def decode_legacy_window(checkpoint_blob: bytes) -> LegacyWindow:
     """Raise `msgspec.DecodeError` or `zlib.error` if the checkpoint is malformed."""
     checkpoint = decode_value(checkpoint_blob, _LegacyRows)
     settings = (checkpoint.optimizer or checkpoint).settings
-    window = LegacyWindow(settings.label if settings else None, Counter(), {})
+    window = LegacyWindow(settings.label if settings else None, Counter())
     for shard in checkpoint.shards:
         window.site_row_counts[shard.site] += shard.training_row_count
     if checkpoint.split_table:
         table = decode_value(zlib.decompress(checkpoint.split_table), StoredSplitTable)
         for record in (table.splits[index] for index in checkpoint.included_splits):
             if summary := record.summary:
-                snapshot = checkpoint.snapshots[age := table.shards[record.shard_index].age]
-                row_count, click_weight_sum = window.snapshot_sizes.get(snapshot, (0.0, 0.0))
-                sizes = row_count + summary.training_row_count, click_weight_sum + summary.click_weight_sum
-                window.snapshot_sizes[snapshot] = sizes
+                age = table.shards[record.shard_index].age
                 window.site_row_counts[record.site] += summary.training_row_count * (age == 0)
     return window
 
@@ -111,3 +105,28 @@ def decode_gate_baseline(checkpoint_blob: bytes) -> GateBaseline | None:
         normalized_entropy=None,
         before_override=None,
     )
+
+
+class _Omission(msgspec.Struct, array_like=True):
+    columns: list[str]
+    loss_increase: float | None
+    added_features: list[str] = []
+    has_offset: bool = False
+    added_offset_coefficient: float | None = None
+
+
+class _ReviewPath(msgspec.Struct):
+    """Any level of `review.baseline.served.omission`."""
+
+    review: "_ReviewPath | None" = None
+    baseline: "_ReviewPath | None" = None
+    served: "_ReviewPath | None" = None
+    omission: _Omission | None = None
+    measures_offset: bool = False
+
+
+def decode_offset_request(checkpoint_blob: bytes) -> tuple[bool, float | None]:
+    """Return whether a retrain of format 4 scored its rows without the gate, and `AddedOffset.current_coefficient`."""
+    review = decode_value(checkpoint_blob, _ReviewPath).review or _ReviewPath()
+    omission = review.baseline.served.omission if review.baseline and review.baseline.served else None
+    return review.measures_offset, omission.added_offset_coefficient if omission else None

@@ -5,13 +5,20 @@ import zlib
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value
-from detnewton.formats.gate_baseline import GateBaseline, decode_gate_baseline, decode_legacy_window
+from detnewton.formats.gate_baseline import (
+    GateBaseline,
+    decode_gate_baseline,
+    decode_legacy_window,
+    decode_sampling_rate,
+)
+from detnewton.model import Model
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.log import VersionLog
-from detnewton.verdicts.baseline import Baseline
+from detnewton.verdicts.baseline import Baseline, ServedFit
 from detnewton.verdicts.traffic import Bounds, Traffic, bound_click_rate
 
 
@@ -20,8 +27,24 @@ class _PartialReview(msgspec.Struct):
     keys: list[str] = []
 
 
+class _PartialMoments(msgspec.Struct):
+    means: np.ndarray
+    offset_mean: float
+
+
+class _PartialOptimizer(msgspec.Struct):
+    moments: _PartialMoments | None = None
+
+
+class _PartialBasis(msgspec.Struct):
+    centers: np.ndarray
+
+
 class _PartialCheckpoint(msgspec.Struct):
     review: _PartialReview | None = None
+    optimizer: _PartialOptimizer | None = None
+    basis: _PartialBasis | None = None
+    """Only in format 1, which has no mean offset."""
 
 
 async def read_checkpoint_baseline(log: VersionLog, published: Entry) -> Baseline | None:
@@ -37,8 +60,17 @@ async def read_checkpoint_baseline(log: VersionLog, published: Entry) -> Baselin
         version = saved.get_state(name).published_version if saved and saved.is_renewal else reference.version
         blobs = await log.read_blobs([reference.digest]) if version in own_versions else None
         if blobs and (baseline := convert_checkpoint(blobs[reference.digest])):
-            return replace(baseline, served=replace(baseline.served, row_count=model.row_count))
+            return replace(baseline, served=_add_means(baseline.served, model, blobs[reference.digest]))
     return None
+
+
+def _add_means(fit: ServedFit, model: Model, checkpoint_blob: bytes) -> ServedFit:
+    checkpoint, fit = decode_value(checkpoint_blob, _PartialCheckpoint), replace(fit, row_count=model.row_count)
+    coefficients = np.array([value for _, value in sorted(zip(model.feature_names, model.coefficients, strict=True))])
+    if checkpoint.optimizer and (moments := checkpoint.optimizer.moments):
+        mean_offset = moments.offset_mean + math.log(decode_sampling_rate(checkpoint_blob) or 1.0)
+        return replace(fit, mean_terms=coefficients * moments.means, mean_offset=mean_offset)
+    return replace(fit, mean_terms=coefficients * checkpoint.basis.centers) if checkpoint.basis else fit
 
 
 def convert_checkpoint(checkpoint_blob: bytes) -> Baseline | None:
@@ -52,7 +84,7 @@ def convert_checkpoint(checkpoint_blob: bytes) -> Baseline | None:
 
 
 def _convert_baseline(stored: GateBaseline, checkpoint_blob: bytes) -> Baseline:
-    label, row_counts, _ = decode_legacy_window(checkpoint_blob)
+    label, row_counts = decode_legacy_window(checkpoint_blob)
     *older, newest = (_convert_hour(hour) for hour in (stored.before_override, stored) if hour)
     shares = {site: row_counts[site] / row_counts.total() for site in newest.site_click_rates if row_counts[site]}
     return Baseline(

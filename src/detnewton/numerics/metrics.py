@@ -64,3 +64,7 @@ def compute_auc(statistics: np.ndarray) -> float:
     """Return the area under the ROC curve; rows in one bin count as ties."""
     non_clicks, clicks = statistics[3:].reshape(2, -1)
     return float(clicks @ (np.cumsum(non_clicks) - non_clicks / 2) / (clicks.sum() * non_clicks.sum()))
+
+
+def compute_logit(rate: float) -> float:
+    return math.log(rate) - math.log1p(-rate)

@@ -41,6 +41,8 @@ class RowSlice:
 
     def __init__(self, block: RowBlock) -> None:
         self.block = block
+        self.corrections: np.ndarray | None = None
+        """What the model in service adds to each row's margin at `RoundTask.current_point`."""
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
 
@@ -76,6 +78,12 @@ class SplitRows:
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
+
+    def set_corrections(self, corrections: np.ndarray) -> None:
+        bounds = np.cumsum([part.block.row_count for part in self.slices])
+        for part, values in zip(self.slices, np.split(corrections, bounds[:-1]), strict=True):
+            part.corrections = values
+        self.byte_count += corrections.nbytes
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:

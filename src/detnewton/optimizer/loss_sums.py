@@ -42,30 +42,29 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
 
     A row whose two margins differ by less than `_MIN_EXTRAPOLATION_SHIFT` adds the second divergence to both sums.
     """
-    offset_free_histograms: np.ndarray | None = None
-    """`histograms` of the margins less their offsets, unless all offsets are 0."""
+    correction_sums: np.ndarray | None = None
+    """One value if the rows have corrections: the weighted sum of KL(in service, in service without them).
+
+    Checkpoints of format 4, which are audited but never resumed, have other values here.
+    """
     current_moments: tuple[float, float] = (0.0, 0.0)
     """The weighted sums of the probabilities p that the model in service predicts and of p * (1 - p), or zeros."""
     duplicate_click_weight: float = 0.0
     """The training weight of the clicks that are copies of another row of their block."""
 
-    def get_offset_free_histograms(self) -> np.ndarray:
-        return self.histograms if self.offset_free_histograms is None else self.offset_free_histograms
-
     def list_arrays(self) -> list[np.ndarray]:
-        optional = [] if self.offset_free_histograms is None else [self.offset_free_histograms]
+        optional = [] if self.correction_sums is None else [self.correction_sums]
         return [self.histograms, self.divergences, self.held_out, *self.snapshots.values(), *optional]
 
     def is_well_formed(self, snapshot_count: int, candidate_count: int, model_count: int) -> bool:
         fields = self.held_out, *self.snapshots.values()
         return (
             all(0 <= age < snapshot_count for age in self.snapshots)
-            and len(self.histograms)
-            == len(self.get_offset_free_histograms())
-            == 2 * SNAPSHOT_BINS.count * candidate_count
+            and len(self.histograms) == 2 * SNAPSHOT_BINS.count * candidate_count
             and len(self.divergences) == 2 * candidate_count
             and all(len(values) == LossField.LOSS + model_count for values in fields)
             and all(np.isfinite(values).all() and values.min() >= 0 for values in self.list_arrays())
+            and (self.correction_sums is None or len(self.correction_sums) == 1)
             and all(0 <= value < math.inf for value in (*self.current_moments, self.duplicate_click_weight))
         )
 
@@ -75,11 +74,9 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         others = [LossField.LOSS + other for other in range(len(histograms)) if other != index]
         snapshots = {age: np.delete(values, others) for age, values in self.snapshots.items()}
         divergences = self.divergences.reshape(-1, 2)[index]
-        offset_free = self.offset_free_histograms
-        offset_free = None if offset_free is None else offset_free.reshape(histograms.shape)[index]
         held_out = np.delete(self.held_out, others)
-        shared = self.current_moments, self.duplicate_click_weight
-        return LossSums(snapshots, held_out, histograms[index], divergences, offset_free, *shared)
+        shared = self.correction_sums, self.current_moments, self.duplicate_click_weight
+        return LossSums(snapshots, held_out, histograms[index], divergences, *shared)
 
 
 def combine_losses(parts: list[LossSums]) -> LossSums:
@@ -87,32 +84,39 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
     for part in parts:
         for age, values in part.snapshots.items():
             snapshot_parts[age].append(values)
-    has_offsets = any(part.offset_free_histograms is not None for part in parts)
+    correction_parts = [part.correction_sums for part in parts if part.correction_sums is not None]
     return LossSums(
         {age: np.sum(items, axis=0) for age, items in sorted(snapshot_parts.items())},
         np.sum([part.held_out for part in parts], axis=0),
         np.sum([part.histograms for part in parts], axis=0),
         np.sum([part.divergences for part in parts], axis=0),
-        np.sum([part.get_offset_free_histograms() for part in parts], axis=0) if has_offsets else None,
+        np.sum(correction_parts, axis=0) if correction_parts else None,
         tuple(np.sum([part.current_moments for part in parts], axis=0).tolist()),
         math.fsum(part.duplicate_click_weight for part in parts),
     )
 
 
 def sum_losses(
-    age: int, decay: float, block: RowBlock, sample: RowSample, margins: np.ndarray, candidate_count: int, center: float
+    age: int,
+    decay: float,
+    block: RowBlock,
+    sample: RowSample,
+    margins: np.ndarray,
+    candidate_count: int,
+    center: float,
+    corrections: np.ndarray | None,
 ) -> LossSums:
     """`margins` has one row for each model: those of the `sample`, then those of the block's held-out rows."""
     training_margins, held_out_margins = np.split(margins, [len(sample.rows)], axis=1)
     labels, weights = block.labels[sample.rows], decay * block.weights[sample.rows]
-    distances, offsets = training_margins[:candidate_count] - center, block.offsets[sample.rows]
+    distances = training_margins[:candidate_count] - center
     totals = weights * sample.multiplicities
     return LossSums(
         {age: _sum_fields(training_margins, labels, weights, sample.multiplicities)},
         _sum_fields(held_out_margins, block.labels[block.held_out_rows], decay * block.held_out_weights, 1.0),
         _sum_histograms(distances, labels, totals),
         _sum_divergences(training_margins, totals, candidate_count),
-        _sum_histograms(distances - offsets, labels, totals) if offsets.any() else None,
+        None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
         _sum_duplicate_clicks(training_margins, labels > 0, totals),
     )
@@ -136,6 +140,14 @@ def _sum_predictions(margins: np.ndarray, weights: np.ndarray) -> tuple[float, f
     odds = np.exp(np.clip(margins, -MAX_MARGIN, MAX_MARGIN))
     probabilities = odds / (1 + odds)
     return float(weights @ probabilities), float(weights @ (probabilities / (1 + odds)))
+
+
+def _sum_corrections(margins: np.ndarray, weights: np.ndarray, corrections: np.ndarray) -> np.ndarray:
+    margins = np.clip([margins, margins - corrections], -MAX_MARGIN, MAX_MARGIN)
+    odds = np.exp(margins)
+    probabilities, normalizers = odds / (1 + odds), np.log1p(odds)
+    divergences = probabilities[0] * (margins[0] - margins[1]) + normalizers[1] - normalizers[0]
+    return np.array([np.clip(divergences, 0.0, MAX_ROW_LOSS) @ weights])
 
 
 def _sum_histograms(distances: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> np.ndarray:

@@ -31,7 +31,7 @@ _MAX_OFFSET_MAGNITUDE = 30.0
 
 
 class AddedOffset(msgspec.Struct, frozen=True, array_like=True):
-    """An offset column that is not the offset of the model in service."""
+    """An offset column that is not that of the model in service. Only audited requests of format 4 have one."""
 
     current_coefficient: float
     """Of that column in the model in service, for these sums."""
@@ -166,7 +166,6 @@ class SnapshotAccumulator:
         query: SnapshotQuery | None,
         window_row_count: int,
         score_center: float | None,
-        added_offset: AddedOffset | None,
     ) -> None:
         """`window_row_count` is an estimate."""
         self._sums_losses = query is not None
@@ -174,7 +173,6 @@ class SnapshotAccumulator:
         self._score_ages, self._column_ages = set(query.score_ages), set(query.column_ages)
         self._has_click_shifts = query.snapshot_count <= _MAX_CLICK_SHIFT_SNAPSHOT_COUNT
         self._score_center = score_center or 0.0
-        self._added_offset = added_offset
         self._stride = math.ceil(window_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
         self._window_stride = math.ceil(window_row_count / _SCORED_ROW_COUNT)
         self._loss_parts: list[tuple[tuple[int, int], LossSums]] = []
@@ -194,6 +192,7 @@ class SnapshotAccumulator:
         base: np.ndarray,
         candidates: list[np.ndarray],
         current: list[np.ndarray],
+        corrections: np.ndarray | None = None,
     ) -> None:
         """The arrays are the block's margins. `current` has those of the model in service, if there is one."""
         if not self._sums_losses:
@@ -202,9 +201,8 @@ class SnapshotAccumulator:
         sample = sample_rows(block, self._stride if is_scored else self._window_stride)
         rows = np.append(sample.rows, block.held_out_rows)
         margins = np.array([array[rows] for array in (*candidates, *current)], np.float64)
-        if current and (offset := self._added_offset):  # The gradient pass adds the offsets to every point's margins.
-            margins[-1] += (offset.current_coefficient - 1) * (block.offsets[rows] - offset.sampling_offset)
-        self._loss_parts.append((key, sum_losses(age, decay, block, sample, margins, len(candidates), center)))
+        losses = sum_losses(age, decay, block, sample, margins, len(candidates), center, corrections)
+        self._loss_parts.append((key, losses))
         if is_scored and len(sample.rows):
             values = np.array([array[sample.rows] for array in (block.weights, block.labels, base)], np.float64)
             values = np.vstack([values, margins[len(candidates) :, : len(sample.rows)]])

@@ -22,7 +22,12 @@ class SliceScores(NamedTuple):
 
 
 def score_slice(
-    task: RoundTask, block: RowBlock, margins: list[np.ndarray], decay: float, worker_row_count: int
+    task: RoundTask,
+    block: RowBlock,
+    margins: list[np.ndarray],
+    corrections: np.ndarray | None,
+    decay: float,
+    worker_row_count: int,
 ) -> SliceScores:
     """Score the block's held-out rows or, without a holdout, its part of a sample of the worker's rows."""
     assert task.score_center is not None
@@ -33,11 +38,17 @@ def score_slice(
     rows, weights = rows[weights > 0], decay * weights[weights > 0]
     arguments = block.labels[rows], weights, task.score_bins, task.score_center
     points = [point for point in (*task.candidates, task.current_point) if point is not None]
-    statistics = [
-        compute_statistics(_restore_margins(block, rows, values, point), *arguments)
-        for values, point in zip(margins, points, strict=True)
-    ]
+    restored = [_restore_margins(block, rows, values, point) for values, point in zip(margins, points, strict=True)]
+    if task.current_point is not None and corrections is not None:
+        restored[-1] += corrections[rows]
+    statistics = [compute_statistics(values, *arguments) for values in restored]
     return SliceScores(np.array(statistics), float(weights.sum()))
+
+
+def correct_margins(block: RowBlock, margins: np.ndarray, point: np.ndarray, corrections: np.ndarray) -> np.ndarray:
+    """Return the clipped margins of the model in service, from the gradient pass's `margins` at `point`."""
+    corrected = _restore_margins(block, np.arange(block.row_count), margins, point) + corrections
+    return np.asarray(np.clip(corrected, -MAX_MARGIN, MAX_MARGIN))
 
 
 def _restore_margins(block: RowBlock, rows: np.ndarray, clipped_margins: np.ndarray, point: np.ndarray) -> np.ndarray:

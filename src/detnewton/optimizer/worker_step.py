@@ -30,7 +30,7 @@ from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, Term, encode_moments
-from detnewton.optimizer.validation import SliceScores, compute_scores, score_slice
+from detnewton.optimizer.validation import SliceScores, compute_scores, correct_margins, score_slice
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,10 +39,12 @@ class WeightedRows:
     rows: SplitRows
     decay: float
     age: int = 0
+    has_corrections: bool = False
+    """The request has corrections. Otherwise cached `rows` may have those of an earlier model in service."""
 
 
-_MarginConsumer = Callable[[np.ndarray, list[np.ndarray], list[np.ndarray]], None]
-_SliceArguments = tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer, tuple[int, int]]
+_MarginConsumer = Callable[[np.ndarray, list[np.ndarray], list[np.ndarray], np.ndarray | None], None]
+_SliceArguments = tuple[RowSlice, np.ndarray | None, ColumnMoments, float, list[int], _MarginConsumer, tuple[int, int]]
 
 
 class _SliceResult(NamedTuple):
@@ -96,9 +98,7 @@ class WorkerStep:
             if not is_usable or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, task, row_count)
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
-        snapshots = SnapshotAccumulator(
-            task.snapshot_query or None, window_row_count, task.score_center, task.added_offset or None
-        )
+        snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count, task.score_center)
         terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
@@ -152,7 +152,8 @@ class WorkerStep:
         reservoir = RowReservoir()
 
         def list_slices() -> Iterator[_SliceArguments]:
-            for index, rows, decay, age in ((item.index, item.rows, item.decay, item.age) for item in splits):
+            for item in splits:
+                index, rows, decay, age = item.index, item.rows, item.decay, item.age
                 owed = [position for position, missing in enumerate(missing_splits) if index in missing]
                 owed_indices.update(owed)
                 if task.base is None or any(task.pending[position].is_start for position in owed):
@@ -161,7 +162,8 @@ class WorkerStep:
                 slice_indices.extend([index] * len(rows.slices))
                 for position, part in enumerate(rows.slices):
                     add_margins = partial(snapshots.add_margins, age, decay, index, part.block)
-                    yield part, rows.moments, decay, owed, add_margins, (index, position)
+                    corrections = part.corrections if item.has_corrections else None
+                    yield part, corrections, rows.moments, decay, owed, add_margins, (index, position)
 
         def evaluate_slice(item: _SliceArguments) -> _SliceResult:
             return _evaluate_slice(task, *item, row_count, hessian_sum, reservoir)
@@ -223,6 +225,7 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
 def _evaluate_slice(
     task: RoundTask,
     part: RowSlice,
+    corrections: np.ndarray | None,
     moments: ColumnMoments,
     decay: float,
     owed_indices: list[int],
@@ -249,8 +252,10 @@ def _evaluate_slice(
     if task.score_center is not None:
         candidates = [evaluations[id(point)].margins for point in task.candidates]
         current = [] if task.current_point is None else [evaluations[id(task.current_point)].margins]
-        validation = score_slice(task, part.block, [*candidates, *current], decay, row_count)
-        add_margins(evaluations[id(task.base)].margins, candidates, current)
+        validation = score_slice(task, part.block, [*candidates, *current], corrections, decay, row_count)
+        if task.current_point is not None and corrections is not None:
+            current = [correct_margins(part.block, current[0], task.current_point, corrections)]
+        add_margins(evaluations[id(task.base)].margins, candidates, current, corrections)
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins

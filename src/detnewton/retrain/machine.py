@@ -18,7 +18,7 @@ import numpy as np
 
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
-from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -26,7 +26,6 @@ from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
-from detnewton.optimizer.state import OptimizerState
 from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
 from detnewton.retrain.instructions import (
@@ -43,7 +42,7 @@ from detnewton.retrain.inventories import choose_feature_names, find_unselected_
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import LateFiles, ProfileRound
-from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.comparison import keeps_authorities
@@ -52,9 +51,8 @@ from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
-from detnewton.verdicts.baseline import Omission
-from detnewton.verdicts.omission import build_substitute
-from detnewton.verdicts.review import Review, ReviewContext, start_review
+from detnewton.verdicts.review import ReviewContext, start_review
+from detnewton.verdicts.served_model import ServedModel, build_served_model
 
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 6e-5
@@ -66,7 +64,7 @@ _RENEWAL_SECONDS = 10.0
 
 @dataclass(frozen=True, kw_only=True)
 class RetrainStart:
-    """What a retrain starts or resumes from. A checkpoint that cannot be read is ignored."""
+    """What a retrain starts or resumes from. A checkpoint that cannot be read, or has an older format, is ignored."""
 
     retrain_id: str
     spec: RetrainSpec
@@ -104,9 +102,8 @@ class RetrainMachine:
         self._planner = planner
         self._submit_time = now - start.age_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
-        if self._parent and (old := self._parent.checkpoint).review is None:  # Its next round is a starting round.
-            reviewed = msgspec.structs.replace(old, review=self._start_review(old.feature_names, old.encoding))
-            self._parent = msgspec.structs.replace(self._parent, checkpoint=reviewed)
+        if self._parent and self._parent.checkpoint.format_version != FORMAT_VERSION:
+            self._parent = None
         self.assignment = Assignment(
             retrain_id=start.retrain_id,
             epoch=start.epoch,
@@ -257,8 +254,7 @@ class RetrainMachine:
         elif profiles.may_close(assessment, self._timing, now):
             encoding = profiles.build_encoding()
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
-                shares = profiles.sum_profiles().compute_category_shares()
-                self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding, shares), None
+                self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
             profiles.record_late_files(self._late_files)
             self._plan_splits(now)
 
@@ -353,56 +349,41 @@ class RetrainMachine:
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
-    def _create_parent(
-        self,
-        feature_names: list[str],
-        encoding: Encoding | None = None,
-        category_shares: dict[str, dict[str, float]] | None = None,
-    ) -> Parent:
+    def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
-        substitute = omission = None
-        if start.published_model and not start.review_context.is_independent:
-            substitute, omission = build_substitute(
-                start.published_model,
-                previous.checkpoint.optimizer if previous else _decode_optimizer_state(start.previous_checkpoint),
-                previous.reference if previous else None,
-                start.review_context.baseline.served,
-                start.spec.get_requested_settings(),
-                feature_names,
-                encoding,
-                category_shares or {},
-                find_unselected_names(start.window, self.members.workers.values()),
+        served, context = ServedModel(), start.review_context
+        if start.published_model and not context.is_independent:
+            unselected_names = find_unselected_names(start.window, self.members.workers.values())
+            served = build_served_model(
+                start.published_model, context.baseline.served, start.spec, feature_names, encoding, unselected_names
             )
         state = create_state(
             settings,
             sorted(feature_names),
             initial_model=initial_model.change_encoding(encoding) if initial_model and encoding else initial_model,
-            published_model=substitute,
+            published_model=served.model,
             previous=previous.checkpoint.optimizer if previous else None,
             model_feature_names=feature_names,
         )
+        ages = start.spec.snapshot_ages
         checkpoint = Checkpoint(
             retrain_id=start.retrain_id,
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
-            review=self._start_review(feature_names, encoding, omission),
+            review=start_review(
+                start.window.catalogs, settings, state.feature_names, encoding, context, served.change, ages
+            ),
             attempt=start.attempt,
             encoding=encoding,
+            corrections=served.corrections if settings.gate or settings.holdout_fraction else (),
         )
         return Parent.load(encode_value(checkpoint), reference_blob)
-
-    def _start_review(
-        self, feature_names: list[str], encoding: Encoding | None, omission: Omission | None = None
-    ) -> Review:
-        start, settings, names = self._start, self._start.spec.settings, sorted(feature_names)
-        arguments = start.review_context, omission, start.spec.snapshot_ages
-        return start_review(start.window.catalogs, settings, names, encoding, *arguments)
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""
@@ -472,13 +453,6 @@ class RetrainMachine:
     def _finish_retrain(self, outcome: Outcome) -> None:
         self._is_over = True
         self._instructions.append(Finish(outcome))
-
-
-def _decode_optimizer_state(checkpoint: bytes | None) -> OptimizerState | None:
-    """Unlike `_load_parent`, this succeeds if the checkpoint's reference is lost."""
-    with suppress(DetnewtonError, msgspec.DecodeError):
-        return decode_stored(checkpoint, Checkpoint).optimizer if checkpoint else None
-    return None
 
 
 def _load_parent(checkpoint: bytes | None, reference_blob: bytes | None) -> Parent | None:

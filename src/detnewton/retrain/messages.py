@@ -12,6 +12,7 @@ import numpy as np
 
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
+from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
@@ -59,6 +60,7 @@ class Columns(msgspec.Struct, frozen=True, array_like=True):
     names: tuple[str, ...]
     """The features in the order of every array on the wire, or else the input columns that are to be profiled."""
     encoding: Encoding | None = None
+    corrections: tuple[Correction, ...] = ()
 
 
 class RoundTag(msgspec.Struct, frozen=True, array_like=True):

@@ -3,6 +3,7 @@
 They contain the optimizer's state, so they cannot be defined in `formats`, which lies below the optimizer.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Self, TypeVar
@@ -11,12 +12,15 @@ import msgspec
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value, read_format_version
+from detnewton.formats.gate_baseline import decode_offset_request
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
+from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import RoundInputs
+from detnewton.optimizer.snapshot_sums import AddedOffset
 from detnewton.optimizer.start import change_splits, plan_renewal, restart_optimizer
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.step import StepRecord
@@ -27,6 +31,8 @@ from detnewton.scheduler.split_table import SplitTable
 from detnewton.verdicts.review import Review
 
 T = TypeVar("T")
+
+_LAST_OFFSET_REQUEST_FORMAT_VERSION = 4
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -55,6 +61,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     attempt: int = 1
     """Through the request digest, it separates the tags of attempts."""
     encoding: Encoding | None = None
+    corrections: tuple[Correction, ...] = ()
+    """Of the margins at `optimizer.current_point`."""
 
     def decode_table(self, read_blob: Callable[[str], bytes]) -> SplitTable:
         settings, blobs = self.optimizer.settings, list(map(read_blob, self.table_digests)) or [self.split_table]
@@ -123,8 +131,9 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
     def _derive_state(self, result: Checkpoint) -> OptimizerState:
         old, state = self.checkpoint, self.checkpoint.optimizer
         if result.review and not state.snapshot_query:
-            query, offset = result.review.build_query(state.settings), result.review.build_added_offset(state.settings)
-            state = msgspec.structs.replace(state, snapshot_query=query, added_offset=offset)
+            state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
+            if old.format_version <= _LAST_OFFSET_REQUEST_FORMAT_VERSION:
+                state = _restore_offset_request(state, self.checkpoint_blob)
         if result.layout_id != old.layout_id and state.frame is not None:
             return restart_optimizer(state, "the files have changed")
 
@@ -133,6 +142,17 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             return sorted(readmitted | set(after.included_splits).difference(before.included_splits))
 
         return change_splits(state, list_added(old, result), list_added(result, old))
+
+
+def _restore_offset_request(state: OptimizerState, checkpoint_blob: bytes) -> OptimizerState:
+    """Add what only requests of format 4 had, because the audit derives each request again."""
+    (measures_offset, coefficient), query = decode_offset_request(checkpoint_blob), state.snapshot_query
+    if query and measures_offset and not state.settings.gate:
+        state = msgspec.structs.replace(state, snapshot_query=msgspec.structs.replace(query, score_ages=[0]))
+    if coefficient is None:
+        return state
+    added_offset = AddedOffset(coefficient, -math.log(state.settings.negative_sampling_rate))
+    return msgspec.structs.replace(state, added_offset=added_offset)
 
 
 def decode_stored(blob: bytes, expected_type: type[T]) -> T:

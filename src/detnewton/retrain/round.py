@@ -23,7 +23,7 @@ class Round:
         """The parent's checkpoint, with this round's splits."""
         self._set_included(is_included)
         self.state, task, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
-        columns = Columns(tuple(self.state.feature_names), self.draft.encoding)
+        columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
         self.collector = Collector(replace(request, columns=encode_value(columns)), task, len(is_included))
 
     def change_splits(self, is_included: np.ndarray) -> bool:

@@ -4,6 +4,7 @@ import zlib
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
@@ -16,41 +17,7 @@ _SAMPLED_SNAPSHOT_COUNT = 100
 """Before the recent snapshots, every seventh is kept: each hour of the day, over a month. A sale can be that long."""
 
 
-class Omission(msgspec.Struct, frozen=True, array_like=True):
-    """How the model in service differs from the substitute that workers score for it."""
-
-    columns: list[str]
-    """The input columns of the model in service that the present retrain's settings do not select, if any."""
-    loss_increase: float | None
-    """What the substitute adds to the training loss, over the entropy of the click rate, if that is known."""
-    added_features: list[str] = []
-    """Unused. It keeps the positions of the fields in stored checkpoints."""
-    has_offset: bool = False
-    """`columns` include an offset whose cost is not in `loss_increase`. Only the lost information shows that cost."""
-    added_offset_coefficient: float | None = None
-    """If the retrain has a new offset column: its coefficient in the substitute, which may be 0."""
-    parameter_share: float = 0.0
-    """The share of the optimism of the model in service that the substitute lacks."""
-    is_bounded: bool = False
-    """The substitute is worse by at most `loss_increase`, so its loss can show that the candidate is better."""
-    click_logit: float | None = None
-    """If the retrain has a new offset column: the log-odds of a click in the rows of the model in service."""
-
-    @property
-    def changes_inputs(self) -> bool:
-        """False if the substitute only merges rare categories."""
-        return bool(self.columns) or self.added_offset_coefficient is not None or not self.is_bounded
-
-
-class ConstantOffset(msgspec.Struct, frozen=True, array_like=True):
-    """The constant that best replaces the offsets of a model's training rows, with their correction for sampling."""
-
-    value: float
-    loss_increase: float
-    """Relative to the entropy of the click rate."""
-
-
-class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
     """How the model in service was fitted."""
 
     optimism: float | None = None
@@ -59,10 +26,12 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Its clicks over its distinct clicks. None if that was not measured."""
     keys: list[str] = []
     """Of the snapshots of its window."""
-    omission: Omission | None = None
     row_count: int | None = None
     """`Model.row_count`, which stands in for its volume if `Baseline.is_lost`."""
-    constant_offset: ConstantOffset | None = None
+    mean_terms: np.ndarray | None = None
+    """Each feature's coefficient times its mean on the training rows, by sorted name."""
+    mean_offset: float | None = None
+    """Of its offset column."""
 
 
 class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):

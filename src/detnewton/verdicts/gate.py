@@ -22,9 +22,12 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
         return None
     expected_loss, volume_ratio = (1 + change.expected) * current_loss, comparison.volume_ratio
     message = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
-    omission = comparison.served.omission
-    if omission and omission.loss_increase is None:
-        message = "the model cannot be compared with the one in service"
+    inputs = comparison.input_change
+    if inputs.has_unknown_mean:
+        message = (
+            f"the model cannot be compared with the one in service, whose column {inputs.absent_columns[0]!r} has left "
+            "the files and has no stored mean; check the model and run `detnewton model override`"
+        )
     elif not change.is_verified:
         message = (
             f"the rows are too few for {comparison.parameter_count:.0f} effective parameters (raise window or l2), so "
@@ -32,10 +35,10 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
         )
     message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
     message += "; most of its clicks are duplicate rows" * comparison.has_duplicates
-    if omission and omission.columns:
-        column, *others = omission.columns
+    if inputs.omitted_columns:
+        column, *others = inputs.omitted_columns
         message += f"; the settings omit its column {column!r}" + f" and {len(others)} more" * bool(others)
-    elif omission and (omission.loss_increase or 0.0) > max_increase:
+    elif not inputs.adds_offset and comparison.bound_worth() > max_increase:
         message += "; categories that it uses have too few rows for coefficients of their own"
     return FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)
 
@@ -45,8 +48,7 @@ def build_report(
 ) -> GateReport | None:
     """Return None without validation rows, or if `settings` ask for none. `checks` are those that have failed."""
     width = get_bins(settings.holdout_fraction > 0).statistic_count
-    # Without its omitted columns or with a new offset, the scores of the model in service would mislead.
-    model_count = 1 if comparison and comparison.has_changed_inputs else 2
+    model_count = 1 if comparison and comparison.input_change.has_unknown_mean else 2
     scores = {site: values[: model_count * width] for site, values in result.scores.items() if values[3:width].any()}
     if not scores or not (settings.gate or settings.holdout_fraction):
         return None

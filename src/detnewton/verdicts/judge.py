@@ -4,7 +4,7 @@ Columns, sites and click rates are judged as soon as every split has reported, a
 stage reports all its unfit snapshots together.
 """
 
-import dataclasses
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -112,7 +112,7 @@ class _Judge:
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
-        comparison = self._add_information(observations[0])
+        comparison = self._comparison
         has_current = self._update.state.current_point is not None
         if has_current and (loss_check := check_loss(comparison, settings.gate_max_loss_increase)):
             if comparison and not checks:
@@ -132,9 +132,7 @@ class _Judge:
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             is_lost=False,
-            served=replace(
-                comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(), keys=review.keys
-            ),
+            served=self._summarize_fit(),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
@@ -179,16 +177,14 @@ class _Judge:
         if self._verdicts:
             raise UnfitSnapshotsError(self._verdicts, is_permanent=False)
 
-    def _add_information(self, newest: Observation) -> LossComparison | None:
-        if self._comparison is None:
-            return None
-        traffic = self._baseline.traffic
-        bounds = traffic[-1].information if traffic else None
-        served_information, served = bounds[0] if bounds else None, self._comparison.served
-        if served.omission and served.omission.has_offset and not (bounds and newest.information):
-            served = replace(served, omission=replace(served.omission, loss_increase=None))
-        return dataclasses.replace(
-            self._comparison, served=served, information=newest.information, served_information=served_information
+    def _summarize_fit(self) -> ServedFit:
+        moments = self._update.state.moments
+        assert moments is not None
+        return replace(
+            self._comparison.summarize_fit() if self._comparison else ServedFit(),
+            keys=self._review.keys,
+            mean_terms=self._update.coefficients * moments.means,
+            mean_offset=moments.offset_mean + math.log(self._settings.negative_sampling_rate),
         )
 
     def _compare_losses(self) -> LossComparison | None:
@@ -212,6 +208,7 @@ class _Judge:
             served=served,
             shared_ages={age for age, key in enumerate(self._review.keys) if key in served_keys},
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
+            input_change=self._review.input_change,
         )
 
     def _add_keys(self, old_keys: list[str], ages: list[int]) -> list[str]:
@@ -403,12 +400,14 @@ class _Judge:
             information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
             offset = self._measure_offset(scores[None], center)
         predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
+        # With a mean in place of a column, the model predicts too few clicks, which would excuse missing ones.
+        has_predictions = state.current_point is not None and not self._review.input_change.absent_columns
         return Observation(
             snapshot=self._review.snapshots[age],
             key=self._review.keys[age],
             totals=self._totals[age],
             sampling_rate=sampling_rate,
-            predicted_rates={} if state.current_point is None else predicted_rates,
+            predicted_rates=predicted_rates if has_predictions else {},
             offset_means={site: item.offset_moments[0] for site, item in scores.items() if item.offset_moments},
             information=information,
             offset=offset,
@@ -418,11 +417,10 @@ class _Judge:
 
     def _measure_offset(self, scores: ScoreSums, score_center: float) -> OffsetFit | None:
         """The candidate stands in for a model in service that has another offset column, or none."""
-        column, comparison, omission = self._settings.offset, self._comparison, self._baseline.served.omission
+        column, comparison = self._settings.offset, self._comparison
         if column is None or comparison is None:
             return None
-        is_added = omission is not None and omission.added_offset_coefficient is not None
-        uses_served_model = comparison.window.current is not None and not is_added
+        uses_served_model = comparison.window.current is not None and not self._review.input_change.adds_offset
         optimism = comparison.optimism + (comparison.served_optimism if uses_served_model else 0.0)
         sampling_rate = self._settings.negative_sampling_rate
         return measure_offset(column, scores, score_center, sampling_rate, optimism, uses_served_model)

@@ -1,6 +1,5 @@
 """One retrain's state in judging its snapshots: what it asks of the workers, and the sums that have arrived."""
 
-import math
 from collections import defaultdict
 
 import msgspec
@@ -14,7 +13,6 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.optimizer.loss_sums import LossSums, combine_losses
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.snapshot_sums import (
-    AddedOffset,
     ColumnSums,
     ScoreSums,
     SnapshotQuery,
@@ -22,8 +20,9 @@ from detnewton.optimizer.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import Baseline, Omission
+from detnewton.verdicts.baseline import Baseline
 from detnewton.verdicts.ledger import compute_snapshot_key
+from detnewton.verdicts.served_model import InputChange
 from detnewton.verdicts.units import ColumnScales, DeviationChange
 
 
@@ -71,11 +70,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     failed_check: FailedCheck | None = None
     is_independent: bool = False
     """For `failed_check` and `is_independent`, see `ReviewContext`."""
-    measures_offset: bool = False
-    """Score the rows even without the gate, since a later retrain that drops the offset cannot measure its worth.
-
-    It is stored because the audit derives each request from it, and earlier releases did not score such rows.
-    """
+    input_change: InputChange = InputChange()
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -88,15 +83,9 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         """Ask for the newest snapshot, and for the older ones that have no verdict."""
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [0] * self.measures_offset,
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
-
-    def build_added_offset(self, settings: TrainingSettings) -> AddedOffset | msgspec.UnsetType:
-        omission = self.baseline.served.omission
-        if omission is None or omission.added_offset_coefficient is None:
-            return msgspec.UNSET
-        return AddedOffset(omission.added_offset_coefficient, -math.log(settings.negative_sampling_rate))
 
     def _list_ages(self, judged_keys: set[str]) -> list[int]:
         return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
@@ -139,13 +128,13 @@ def start_review(
     feature_names: list[str],
     encoding: Encoding | None,
     context: ReviewContext,
-    omission: Omission | None = None,
+    input_change: InputChange | None = None,
     snapshot_ages: tuple[int, ...] = (),
 ) -> Review:
     """`feature_names` are in the optimizer's order."""
     baseline = context.baseline
     if context.is_independent or baseline.label not in (None, settings.label):
-        baseline, omission = Baseline(), None
+        baseline, input_change = Baseline(), None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
@@ -162,7 +151,6 @@ def start_review(
             feature_names=feature_names if settings.window > 1 or baseline.scales else [],
             scales=select_columns(baseline.scales),
             column_digest=column_digest,
-            served=replace(baseline.served, omission=omission),
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=[catalog.snapshot for catalog in catalogs],
@@ -170,5 +158,5 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
-        measures_offset=settings.offset is not None and not context.is_independent,
+        input_change=input_change or InputChange(),
     )

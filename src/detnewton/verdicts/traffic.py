@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure
+from detnewton.numerics.metrics import compute_logit
 from detnewton.verdicts.information import Information
 from detnewton.verdicts.offsets import OffsetFit, OffsetLevel, build_median_level
-from detnewton.verdicts.substitute import compute_logit
 from detnewton.verdicts.totals import SnapshotTotals, Totals
 
 RECENT_SNAPSHOT_COUNT = 24

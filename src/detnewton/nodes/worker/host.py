@@ -100,12 +100,12 @@ class SplitHost:
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
+        columns, settings = _decode_columns(request.columns), self._assignment.data_settings
         for index, split in splits.items():
             try:
-                sources[index] = self._build_source(split)
+                sources[index] = self._build_source(split)._replace(corrections=columns.corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
-        columns, settings = _decode_columns(request.columns), self._assignment.data_settings
         self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
         if request.task:
             self._profiler = None
@@ -205,7 +205,7 @@ class SplitHost:
 
         def apply_row_weights(index: int, item: SplitSource, rows: SplitRows) -> WeightedRows:
             decay = compute_decay(item.age, self._assignment.half_life, self._assignment.snapshot_ages)
-            return WeightedRows(index, rows, decay, item.age)
+            return WeightedRows(index, rows, decay, item.age, bool(item.corrections))
 
         cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
         try:

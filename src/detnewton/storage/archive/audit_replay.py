@@ -32,6 +32,7 @@ _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] =
     2: verify_record,
     3: verify_record,
     4: verify_record,
+    5: verify_record,
 }
 
 

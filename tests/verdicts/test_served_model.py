@@ -7,7 +7,6 @@ from scipy.special import expit
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
 from tests.history.test_gate_commands import read_published_checkpoint
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import write_columns
 
 NUMERIC_NAMES = [f"x{index}" for index in range(30)]
@@ -146,8 +145,7 @@ def test_a_column_without_signal_may_be_excluded_as_a_sale_starts(hours):
     assert increase < -0.05 and status.state == "published"
 
 
-def test_an_offset_without_a_stored_constant_may_become_a_feature_but_not_be_dropped(hours):
-    """The mean is beyond the histogram of the margins without offsets. Format 4 stores no constant either."""
+def test_an_offset_with_a_large_mean_may_become_a_feature_but_not_be_dropped(hours):
     traffic = {"prior_mean": -14.0, "intercept": 12.0}
     hours.run_retrain(40_000, traffic, **PRIOR_OFFSET)
     status, increase = hours.run_retrain(40_000, traffic, features=["x0"])
@@ -162,7 +160,7 @@ def test_a_shifted_first_hour_of_a_new_offset_column_does_not_block_healthy_hour
     assert [hours.run_retrain(20_000, {}, **PRIOR_OFFSET)[0].state for _ in range(2)] == ["published"] * 2
 
 
-def test_more_predictable_clicks_do_not_hide_the_worth_of_an_offset_without_a_stored_constant(hours):
+def test_more_predictable_clicks_do_not_hide_the_worth_of_an_offset_with_a_large_mean(hours):
     traffic = {"prior_mean": -14.0, "intercept": 12.0, "prior_deviation": 0.7}
     hours.run_retrain(150_000, traffic, **PRIOR_OFFSET)
     status, increase = hours.run_retrain(150_000, traffic | {"slope": 1.5}, features=["x0"])
@@ -177,13 +175,8 @@ def test_an_offset_may_become_a_feature_but_not_be_dropped_after_a_retrain_witho
     assert increase < 0.005 and status.state == "published"
 
 
-@pytest.mark.parametrize(
-    "omits_worthless_column",
-    [False, pytest.param(True, marks=expect_known_issue("without the Hessian, an omitted column's worth is unknown"))],
-)
-def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(
-    start_cluster, tmp_path, omits_worthless_column
-):
+@pytest.mark.parametrize("omits_worthless_column", [False, True])
+def test_the_gate_needs_no_stored_hessian(start_cluster, tmp_path, omits_worthless_column):
     (tmp_path / "data").mkdir()
     arguments, traffic = (tmp_path / "data", "--workers=1", "--curvature=pooled"), {"campaigns": range(500)}
     hours = Hours(start_cluster(*arguments, replica_count=1))
@@ -197,14 +190,13 @@ def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(
     status, increase = hours.run_retrain(600, traffic, **settings)
     assert increase > 0.05 and status.state == "rejected" and "categories that it uses" in status.reason
     status, increase = hours.run_retrain(40_000, traffic, **settings | {"features": ["x0", "x1", "campaign"]})
-    assert increase > 0.05 and status.state == "rejected" and "cannot be compared" in status.reason
+    assert increase > 0.05 and status.state == "rejected" and "the settings omit its column" in status.reason
     status, increase = hours.run_retrain(40_000, traffic, **CATEGORY_SETTINGS if omits_worthless_column else settings)
     assert increase < 0.005
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason
 
 
-def test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian(start_cluster, tmp_path):
-    """The other coefficients drift, which hides the loss from the measured change."""
+def test_a_costly_exclusion_is_rejected_under_drift_after_the_hessian_is_lost(start_cluster, tmp_path):
     generator, noise_names = np.random.default_rng(0), ["noise0", "noise1", "noise2"]
     for hour, slope in enumerate([0.8, 1.2]):
         columns = {name: generator.normal(size=40_000) for name in ("relevance", *noise_names)}
@@ -227,8 +219,7 @@ def test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian(st
     cluster = start_cluster(*arguments, replica_count=1)
     for names in NUMERIC_NAMES, ["flag"]:
         status = run_retrain("hour-1", exclude=names)
-        assert status.state == "rejected" and "cannot be compared" in status.reason
-        assert "the settings omit its column" in status.reason
+        assert status.state == "rejected" and "the settings omit its column" in status.reason
     assert run_retrain("hour-1").state == "published"
     assert run_retrain("hour-1", exclude=noise_names).state == "published"
 
@@ -261,12 +252,38 @@ def test_a_column_that_has_left_the_files_and_the_settings_does_not_excuse_a_bad
 def test_a_column_that_the_files_have_is_charged_beside_one_that_has_left_them(hours):
     hours.run_retrain(40_000, {}, features=["x0", "x1", "prior"])
     status, _ = hours.run_retrain(40_000, {}, absent_column="prior", features=["x1"])
-    assert status.state == "rejected" and "the settings omit its column 'x0';" in status.reason
+    assert status.state == "rejected" and status.reason.endswith("the settings omit its column 'x0'")
 
 
-@expect_known_issue("the information that the absent column took is charged to the excluded one")
 def test_a_worthless_column_may_be_excluded_as_a_valuable_one_leaves_the_files(hours):
     hours.run_retrain(40_000, {})
     status, _ = hours.run_retrain(40_000, {}, absent_column="prior", exclude=["x1"])
-    assert status.state == "published" or "omit its column 'x1'" in status.reason, status.reason
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason
+
+
+def test_a_better_model_without_a_valuable_column_is_published_as_a_sale_starts(hours):
+    hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    status, increase = hours.run_retrain(40_000, {"intercept": 0.0}, features=["x0"])
+    assert increase < -0.05
+    assert status.state == "published", status.reason
+
+
+def test_a_worthless_offset_with_a_large_mean_may_be_dropped_in_a_less_predictable_hour(hours):
+    traffic = {"prior_mean": -14.0, "intercept": 12.0, "prior_deviation": 0.01}
+    hours.run_retrain(100_000, traffic | {"slope": 1.5}, **PRIOR_OFFSET)
+    status, increase = hours.run_retrain(100_000, traffic, features=["x0"])
+    assert increase < 0
+    assert status.state == "published", status.reason
+
+
+def test_an_offset_may_be_replaced_after_an_ungated_retrain_of_an_earlier_release(start_cluster, tmp_path):
+    """An independent window is not scored without the gate either."""
+    (tmp_path / "data").mkdir()
+    arguments = tmp_path / "data", "--workers=1"
+    retrains = Hours(start_cluster(*arguments, "--set=snapshots.independent_windows=true", replica_count=1))
+    retrains.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)
+    retrains.cluster.stop()
+    retrains.cluster = start_cluster(*arguments, replica_count=1)
+    status, increase = retrains.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    assert increase < 0.005
+    assert status.state == "published", status.reason

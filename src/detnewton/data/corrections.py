@@ -1,0 +1,51 @@
+"""Reads the columns that only the model in service needs, and keeps one margin correction for each row."""
+
+import copy
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
+
+import numpy as np
+
+from detnewton.data import cells
+from detnewton.data.chunks import Segment
+from detnewton.data.columns import check_columns
+from detnewton.data.encoded_columns import read_category_offsets
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.errors import InputError
+from detnewton.objective.corrections import ColumnTerm, Correction
+from detnewton.objective.encoder import CategoryEncoder
+
+
+def select_readable_corrections(table: TableFile, corrections: Sequence[Correction]) -> tuple[Correction, ...]:
+    selected = []
+    for correction in corrections:
+        with suppress(InputError):
+            check_columns(table, [correction.column_name], parses_text=True)
+            selected.append(correction)
+    return tuple(selected)
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def compute_corrections(segment: Segment) -> np.ndarray:
+    """Return each row's sum of `segment.corrections`. A request may exclude a column because its cells are invalid."""
+    context = copy.copy(segment.span.get_context())
+    context.conventions = set()  # Those of the file describe only the candidate's columns.
+    span, total = replace(segment.span, context=context), np.zeros(segment.span.row_count)
+    span.retain_rows(segment.rows)
+    for correction in segment.corrections:
+        with suppress(InputError), translate_read_errors(segment.context):
+            margins = sum(_compute_margins(span, term) for term in correction.terms) - correction.mean
+            total += np.nan_to_num(margins, posinf=0.0, neginf=0.0)
+    span.retain_rows(range(0))
+    return np.asarray(np.nan_to_num(total.astype(np.float32)))
+
+
+def _compute_margins(span: RowSpan, term: ColumnTerm) -> np.ndarray:
+    if term.column.categories is not None:
+        offsets = read_category_offsets(span, term.column, CategoryEncoder(term.column, term.matches_values))
+        return np.take(term.coefficients, offsets)
+    (values,) = cells.read_values(span, [term.column.name], allows_missing=True)
+    coefficient, missing_margin = term.coefficients
+    return np.where(np.isnan(values), missing_margin, coefficient * values.astype(np.float64))
