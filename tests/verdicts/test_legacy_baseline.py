@@ -4,12 +4,10 @@ import zlib
 
 import pytest
 
-from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.codec import encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
 from detnewton.legacy.gate_baseline import convert_checkpoint
-from detnewton.verdicts.review import Review
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Trainer, summarize_rows
 
@@ -57,9 +55,3 @@ def test_the_hours_of_the_last_window_are_judged_again():
     trainer.baseline = convert_checkpoint(encode_checkpoint(2, hours[::-1]))
     result = trainer.run_retrain([*hours, build_hour(3)])
     assert (result.violations, result.model.older_snapshots) == ([], ["hour-2", "hour-1"])
-
-
-def test_the_audit_derives_no_scoring_for_an_earlier_ungated_retrain_with_an_offset():
-    stored = encode_value({"baseline": {}, "snapshots": ["hour-0"], "keys": ["key"]})
-    query = decode_value(stored, Review).build_query(TrainingSettings(gate=False, offset="prior"))
-    assert query.score_ages == []

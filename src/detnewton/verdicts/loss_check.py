@@ -106,7 +106,8 @@ class LossComparison:
         omitted = max(0.0, min(self.bound_worth(), credited - predicted))
         count_noise = _DEVIATION_COUNT * math.sqrt(2 / window.effective_click_count) * served_optimism / 2
         predicted += omitted
-        predicted -= min(count_noise / current_loss + min(omitted, margin), MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
+        omission_noise = min(omitted, margin / _DEVIATION_COUNT)
+        predicted -= min(count_noise / current_loss + omission_noise, MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
         predicted += extrapolation / current_loss
         lower_bound, upper_bound = measured - margin, (1 + measured + margin) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss

@@ -1,0 +1,25 @@
+"""Release 0.4.0 derived two fields of its requests from the gate's state, and stored the means only in checkpoints."""
+
+import tarfile
+
+from tests.history.test_gate_commands import run_retrain
+from tests.support.cluster import RunningCluster
+from tests.upgrade.test_releases import audit_directory
+from tests.upgrade.write_offsets_0_4 import FIXTURE_PATH, write_hour
+
+
+def test_records_pass_the_audit_and_the_checkpoint_supplies_the_means(tmp_path):
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    version_count = audit_directory(tmp_path / "state")["version_count"]
+    write_hour(tmp_path / "data", 3, ["x"], click_share=0.1)
+    write_hour(tmp_path / "data", 4, ["x"])
+    cluster = RunningCluster(tmp_path / "data", tmp_path / "state", "--workers=1", replica_count=1)
+    try:
+        cluster.wait_until_ready()
+        faulty, healthy = run_retrain(cluster, 3), run_retrain(cluster, 4)
+    finally:
+        cluster.stop()
+    assert "clicks are missing" in faulty.reason and healthy.state == "published"
+    assert healthy.gate.overall.current.log_loss < 1.03 * healthy.gate.overall.candidate.log_loss
+    assert audit_directory(tmp_path / "state")["version_count"] > version_count
