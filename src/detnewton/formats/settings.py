@@ -9,8 +9,6 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
-from detnewton.formats.retrain_id import compute_retrain_id
-
 MAX_FEATURE_COUNT = 4096
 MINIMUM_COVERAGE = 0.9
 DEFAULT_MODEL = "default"
@@ -158,34 +156,9 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     model: str = DEFAULT_MODEL
     publish: bool = True
     """False trains a candidate."""
-    listing_digest: str = ""
-    """Of the snapshot's files and stored manifest, as the leader listed them."""
-    window_digest: str = ""
-    """The same for the older snapshots of the window."""
     snapshot_ages: tuple[int, ...] = ()
     """For `half_life`: the age of each snapshot of the window, counting skipped ones. Empty if it is their index."""
-    follow_up_number: int = 0
-    """Above 0 for a retrain of the same files and settings as one that left data out, so that it has its own id."""
-    implied_columns: tuple[str, ...] = ()
-    """Those of `settings.reserved_columns` that other models imply. They are not part of the id."""
     snapshot_pattern: str = ""
     """Selects and orders the window's snapshots. If empty, it is derived from `snapshot`."""
     logical_time: int | None = None
     """The snapshot's position in its series, if the name does not state it."""
-
-    def get_requested_settings(self) -> TrainingSettings:
-        """Return `settings` without `implied_columns`."""
-        names = tuple(name for name in self.settings.reserved_columns or () if name not in self.implied_columns)
-        return msgspec.structs.replace(self.settings, reserved_columns=names or UNSET)
-
-    def compute_id(self) -> str:
-        """Return the id for a new submission. A queued or finished retrain has its id in its record."""
-        manifest, settings = sorted(self.manifest, key=lambda entry: entry.shard), self.get_requested_settings()
-        return compute_retrain_id(
-            msgspec.structs.replace(self, manifest=manifest, settings=settings, implied_columns=())
-        )
-
-    def compute_request_id(self) -> str:
-        """Return the id before the files are listed. Every retrain that one request can become shares it."""
-        unlisted = msgspec.structs.replace(self, listing_digest="", window_digest="", snapshot_ages=())
-        return msgspec.structs.replace(unlisted, follow_up_number=0).compute_id()

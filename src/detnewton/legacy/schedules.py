@@ -3,12 +3,12 @@
 import logging
 
 import msgspec
-from detnewton.formats.snapshot_pattern import is_wrapping
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.schedule import compute_due_time, name_due_snapshot
 from detnewton.control.state import ModelRecord, ScheduleState, SnapshotId
+from detnewton.formats.snapshot_pattern import is_wrapping
 from detnewton.legacy.records import LegacyNameCycle, LegacySchedule
 
 logger = logging.getLogger(__name__)
