@@ -201,9 +201,12 @@ class World:
     def write_files(self, name):
         """Complete or rewrite the snapshot, and let the leader list it for each unfinished retrain."""
         self.file_versions = self.file_versions | {name: self.file_versions.get(name, -1) + 1}
-        retrains = (item for item in self.state.list_unfinished() if item.request.snapshot.name == name)
-        self.apply(listings={(item.id, item.attempt.number): self.list_files(name) for item in retrains})
+        self.list_unfinished()
         return True
+
+    def list_unfinished(self):
+        retrains = self.state.list_unfinished()
+        self.apply(listings={(r.id, r.attempt.number): self.list_files(r.request.snapshot.name) for r in retrains})
 
     def run_schedule(self, advances=False):
         self.now, self.fired_count = self.now + INTERVAL_SECONDS * advances, self.fired_count - advances
@@ -223,6 +226,7 @@ class World:
     def return_data(self):
         before = self.state
         self.apply(returned_ids=set(before.retrains))
+        self.list_unfinished()
         return self.state is not before
 
     def finish(self, state=RetrainState.PUBLISHED, coverage=1.0):
@@ -301,6 +305,5 @@ class World:
         published = {self.version: self.served[-1].source} if self.served else {}
         self.apply(commands.RestoreCluster(f"cluster-{self.step}", published))
         self.restore_step = self.step
-        retrains = self.state.list_unfinished()
-        self.apply(listings={(r.id, r.attempt.number): self.list_files(r.request.snapshot.name) for r in retrains})
+        self.list_unfinished()
         return True

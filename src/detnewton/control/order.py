@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from detnewton.control.state import LogicalTime, ModelRecord, SnapshotId
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
-from detnewton.formats.snapshot_pattern import get_time_scale, is_wrapping, parse_logical_time
+from detnewton.formats.snapshot_pattern import get_time_scale, is_wrapping, matches_pattern, parse_logical_time
 
 
 def parse_snapshot(pattern: str, name: str) -> SnapshotId:
@@ -43,5 +43,6 @@ def _select_pattern(name: str, known_patterns: list[str], recorded_time: Logical
     for pattern in known_patterns:
         if parse_logical_time(pattern, name) is not None:
             return pattern
-    wrapping_patterns = filter(is_wrapping, known_patterns if recorded_time and not recorded_time.scale else ())
+    recurs = recorded_time is not None and not recorded_time.scale
+    wrapping_patterns = (pattern for pattern in known_patterns if recurs and matches_pattern(pattern, name))
     return next(wrapping_patterns, None) or derive_pattern(name) or ""

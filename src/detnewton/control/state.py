@@ -248,7 +248,7 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     retrains: dict[str, Retrain] = {}
     workers: dict[str, ExpectedWorker] = {}
     aliases: dict[str, str] = {}
-    """From each imported id to its retrain's id, or to the imported id under which that ran. No command changes them."""
+    """From each imported retrain id to the id that stands for it, which may be an alias too. They never change."""
 
     def get_model(self, name: str) -> ModelRecord:
         return self.models.get(name) or ModelRecord()

@@ -162,3 +162,5 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Selects and orders the window's snapshots. If empty, it is derived from `snapshot`."""
     logical_time: int | None = None
     """The snapshot's position in its series, if the name does not state it."""
+    implied_columns: tuple[str, ...] = ()
+    """Those of `settings.reserved_columns` that other models imply."""

@@ -46,7 +46,8 @@ def build_spec(request: TrainingRequest) -> RetrainSpec:
 def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
     settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
     ages = select_snapshot_ages(listing.ages, settings.half_life)
-    return replace(build_spec(retrain.request), settings=settings, snapshot_ages=ages)
+    implied = sorted(set(settings.reserved_columns or ()).difference(retrain.request.settings.reserved_columns or ()))
+    return replace(build_spec(retrain.request), settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
 
 
 def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {}) -> FileSet:
@@ -123,6 +124,7 @@ class WindowLister:
         cached = self._catalogs.get_snapshots(spec, marker)
         list_files = partial(list_window, config, spec, marker, judge, cached, trusts_cache, markers)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
+        listing: WindowListing
         try:
             async with asyncio.timeout(timeout_seconds):
                 try:

@@ -174,7 +174,7 @@ def _check_last_retrain(model: ModelStatus, retrain: Retrain, resubmission: Acti
         effect = f"Version {model.published.version} of {model.published.snapshot} stays in service."
     yield Problem(
         severity=Severity.CRITICAL,
-        message=f"The retrain of {attempt.snapshot}{_qualify_model(model.name)} {event}. {effect}",
+        message=f"The retrain of {retrain.request.snapshot.name}{_qualify_model(model.name)} {event}. {effect}",
         cause=cause,
         actions=actions,
         model=model.name,

@@ -251,8 +251,9 @@ class RetrainRunner:
             verdicts[name] = replace(failures[name], cause=verdict.cause) if name in failures else verdict
             fields = {"retrain": self.retrain.id, "snapshot": name, "reason": verdict.cause}
             logger.warning("snapshot skipped", extra=fields)
-        arguments = verdicts, error.is_permanent, error.failed_check, identify_files(listing, verdicts)
-        await self._term.execute_command(SkipSnapshots(*self._key, *arguments))
+        files = identify_files(listing, verdicts)
+        command = SkipSnapshots(*self._key, verdicts, error.is_permanent, error.failed_check, files)
+        await self._term.execute_command(command)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
