@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.objective.encoding import Encoding, InputColumn
+from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
 from tests.support.commands import COMMAND
 from tests.support.models import build_encoded_model, build_model
 
@@ -58,7 +58,7 @@ def time_model(name, model, table, directory):
 def run_benchmark(directory, row_count):
     table = build_table(row_count)
     columns = [InputColumn(name, None, True) for name in NUMERIC_NAMES]
-    columns += [InputColumn(name, CATEGORIES) for name in CATEGORICAL_NAMES]
+    columns += [InputColumn(name, CATEGORIES, category_type=CategoryType.TEXT) for name in CATEGORICAL_NAMES]
     encoding = Encoding(columns=tuple(columns), allows_missing=True, matches_values=True)
     time_model("plain", build_model(feature_names=NUMERIC_NAMES, coefficients=[0.1] * 40), table, directory)
     time_model("encoded", build_encoded_model(encoding), table, directory)

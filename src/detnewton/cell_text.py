@@ -1,4 +1,4 @@
-"""What a cell means, as a number and as a category. Training, scoring and the exports share these functions.
+"""What a cell means as a number, and which cells are missing. Training and scoring share these functions.
 
 The patterns are valid for both `re` and Arrow's RE2. See journal/cell-meaning.md.
 """
@@ -15,6 +15,7 @@ NULL_MARKERS = ("", "\\N", "NULL", "null", "NaN", "nan", "N/A", "n/a", "#N/A", "
 AMBIGUOUS_MARKERS = ("NA", "None", "none", "?", ".", "-")
 """Missing among numbers. Among text they may be categories, such as North America."""
 BOOLEAN_WORDS = {"true": 1, "t": 1, "yes": 1, "y": 1, "false": 0, "f": 0, "no": 0, "n": 0}
+DECIMAL_ADVICE = "state --decimal . or --decimal ,"
 
 _FOLDED_MARKERS = {marker.lower() for marker in NULL_MARKERS + AMBIGUOUS_MARKERS}
 _OTHER_SEPARATOR = {".": ",", ",": "."}
@@ -55,10 +56,6 @@ EVIDENCE_PATTERNS = {
 } | {"three digits": rf"\+?[1-9]\d\d|[{_MINUS_SIGNS}](?:[1-8]\d\d|9[0-8]\d|99[0-8])"}
 """Of a whole cell. -999 shows nothing, because it is written for a missing value whatever the others' format."""
 _EVIDENCE_LINES = {name: re.compile(rf"\n(?:{pattern})\n") for name, pattern in EVIDENCE_PATTERNS.items()}
-_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)(?:\.0+)?")
-_PADDED_INTEGER = re.compile(r"([+-]?[0-9]{1,100})(?:\.0+|,00?)?")
-# Without a fraction or a signed exponent, 12e45678 is a hexadecimal hash. 1,000 is not 1.
-_FRACTION = re.compile(r"[+-]?(?:\d*(?!,000$)[.,]\d+(?:[eE][+-]?\d\d?)?|\d+[eE][+-]\d\d?)", re.ASCII)
 
 
 class AmbiguousNumberError(ValueError):
@@ -102,6 +99,18 @@ def list_decimals(evidence: Set[str]) -> list[str]:
     return [d for d, other in _OTHER_SEPARATOR.items() if {f"decimal{d}", f"grouping{other}"} & evidence]
 
 
+def is_point_assumed(evidence: Set[str]) -> bool:
+    """Return whether a column has points, of which each may be a decimal or a thousands separator."""
+    return "ambiguous." in evidence and not list_decimals(evidence)
+
+
+def describe_unproven_point(comma_name: str, point_name: str, remedy: str = DECIMAL_ADVICE) -> str:
+    return (
+        f"column {comma_name!r} has a decimal comma, and column {point_name!r} has only points that may be decimal or "
+        f"thousands separators; {remedy}"
+    )
+
+
 def choose_decimal(evidence: Set[str], delimiter: str = ",") -> str | None:
     """Return a column's decimal separator, or None if `evidence` leaves it open. `delimiter` is that of its file."""
     candidates = list_decimals(evidence)
@@ -110,25 +119,6 @@ def choose_decimal(evidence: Set[str], delimiter: str = ",") -> str | None:
         return None
     decimal, other = (",", ".") if candidates == [","] else (".", ",")
     return decimal if f"grouping{other}" in evidence or f"ambiguous{other}" not in evidence else None
-
-
-def normalize_category(text: str) -> str:
-    """Remove the differences that never distinguish two categories."""
-    text = unicodedata.normalize("NFC", " ".join(text.replace("\0", " ").split()))
-    if match := _INTEGER.fullmatch(text):
-        return match[1]
-    if text in NULL_MARKERS:
-        return MISSING_CATEGORY
-    return text.lower() if text.lower() in ("true", "false") else text
-
-
-def parse_category_value(category: str) -> int | float | str | None:
-    """Return what a typed column holds for a normalized category: a number, None if it is missing, or else the text."""
-    if match := _PADDED_INTEGER.fullmatch(category):
-        return int(match[1])
-    if _FRACTION.fullmatch(category):
-        return float(category.replace(",", "."))
-    return None if is_missing_number(category) else BOOLEAN_WORDS.get(category.lower(), category)
 
 
 def fold_name(name: str) -> str:

@@ -9,6 +9,14 @@ class InputError(DetnewtonError):
     """Invalid data, configuration or arguments. Commands exit with status 2."""
 
 
+class CellError(InputError):
+    """An invalid cell, at `row_index` of the rows that were passed."""
+
+    def __init__(self, row_index: int, cause: str) -> None:
+        super().__init__(cause)
+        self.row_index = row_index
+
+
 class MissingClassError(InputError):
     """The training rows lack one of the two labels, or both."""
 

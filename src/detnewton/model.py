@@ -27,16 +27,18 @@ ENCODED_FORMAT_VERSION = 2
 """Of a model with an encoding, so that a reader which would ignore that key refuses the model."""
 EXTENDED_FORMAT_VERSION = 3
 """Of an encoded model whose scores depend on `fill_values` or `matches_values`, which a version 2 reader ignores."""
+TYPED_FORMAT_VERSION = 4
+"""Of a model with an `InputColumn.category_type`, which a version 3 reader ignores."""
 
 
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
-        if not MODEL_FORMAT_VERSION <= self.format_version <= EXTENDED_FORMAT_VERSION:
+        if not MODEL_FORMAT_VERSION <= self.format_version <= TYPED_FORMAT_VERSION:
             raise ValueError(
                 f"it has format_version {self.format_version}; "
-                f"this release reads {MODEL_FORMAT_VERSION} to {EXTENDED_FORMAT_VERSION}"
+                f"this release reads {MODEL_FORMAT_VERSION} to {TYPED_FORMAT_VERSION}"
             )
 
 
@@ -83,7 +85,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     decimal_comma_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     """Those, in lower case, whose text had a decimal comma in training. Scoring assumes no decimal point in them."""
     format_version: int = MODEL_FORMAT_VERSION
-    """2 is raised to 3 if the other fields require it."""
+    """2 is raised to 3 or 4 if the other fields require it."""
 
     def __post_init__(self) -> None:
         _FormatHeader(self.format_version)
@@ -93,6 +95,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             any(self.fill_values.values()) or (self.encoding.matches_values and self.encoding.list_categorical_names())
         ):
             msgspec.structs.force_setattr(self, "format_version", EXTENDED_FORMAT_VERSION)
+        if self.encoding is not None and any(column.category_type for column in self.encoding.columns):
+            msgspec.structs.force_setattr(self, "format_version", TYPED_FORMAT_VERSION)
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
             raise ValueError("feature_names are not the features of encoding")
         if self.encoding is not None and self.offset_column in self.feature_names:

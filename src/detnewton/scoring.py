@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -11,8 +11,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from detnewton.cell_text import choose_decimal, collect_evidence, fold_name, list_decimals, parse_number
-from detnewton.errors import InputError
+from detnewton.cell_text import (
+    choose_decimal,
+    collect_evidence,
+    describe_unproven_point,
+    fold_name,
+    is_point_assumed,
+    list_decimals,
+    parse_number,
+)
+from detnewton.errors import CellError, InputError
 from detnewton.terms import CategoryTerm, NumericTerm, Term, sum_terms
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
@@ -21,6 +29,8 @@ _BLOCK_ROW_COUNT = 2**15
 _MIN_FACTORIZED_ROW_COUNT = 1000
 _ELEMENT_NAME = re.compile(r"(.+)\[(0|[1-9][0-9]*)\]", re.DOTALL)
 _NUMBER_TYPES = {float, int, bool, np.float64, np.float32, np.int64, np.int32, np.bool_}
+
+_DecimalRule = Callable[[Set[str]], str | None]
 
 
 class Scorer:
@@ -80,9 +90,13 @@ def fold_column_name(name: str) -> str:
     return fold_name(element[0] if (element := parse_element_name(name)) else name)
 
 
+def _get_vector_length(name: str, vector_lengths: Mapping[str, int]) -> int | None:
+    return vector_lengths.get(name) or vector_lengths.get(fold_name(name))
+
+
 def check_vector_length(name: str, length: int, vector_lengths: Mapping[str, int]) -> None:
     """Elements are matched by index, so those of a vector of another length may be other features."""
-    if length != (expected := vector_lengths.get(name) or vector_lengths.get(fold_name(name), length)):
+    if length != (expected := _get_vector_length(name, vector_lengths) or length):
         raise InputError(f"column {name!r} has vectors of {length} elements, but the model was trained on {expected}")
 
 
@@ -124,8 +138,8 @@ def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
 
 def _multiply_table(scorer: Scorer, terms: Sequence[Term], rows: Any, column_names: list[Any]) -> np.ndarray:
     names = [term.name for term in terms]
-    convert_column = partial(_convert_column, scorer.decimal_comma_columns)
-    columns = list(map(convert_column, terms, _select_columns(names, rows, column_names, scorer.vector_lengths)))
+    convert_column = partial(_convert_column, scorer.decimal_comma_columns, {})
+    columns = list(map(convert_column, terms, _select_columns(terms, rows, column_names, scorer.vector_lengths)))
     row_count = len(next(iter(columns), rows))
     for name, column in zip(names, columns, strict=True):
         if column.shape != (row_count,):
@@ -141,10 +155,10 @@ def _multiply_table(scorer: Scorer, terms: Sequence[Term], rows: Any, column_nam
 
 
 def _select_columns(
-    names: list[str], rows: Any, column_names: list[Any], vector_lengths: Mapping[str, int]
+    terms: Sequence[Term], rows: Any, column_names: list[Any], vector_lengths: Mapping[str, int]
 ) -> list[Any]:
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
-    present = set(column_names)
+    names, present = [term.name for term in terms], set(column_names)
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
         unused_names: dict[str, list[str]] = {}
@@ -163,7 +177,13 @@ def _select_columns(
                 stored_names[name], element_indexes[name] = resolve_name(element[0]), element[1]
     _check_columns(list(stored_names.values()), column_names)
     vector_names = {stored_names[key] for key in element_indexes}
-    vectors = {name: _convert_to_elements(rows[name], name, vector_lengths) for name in vector_names}
+    vectors = {}
+    if vector_names:
+        is_single_row = _is_single_row(rows, [name for name in stored_names.values() if name not in vector_names])
+        typed_terms = (term for term in terms if isinstance(term, CategoryTerm) and term.column.category_type)
+        typed_names = {stored_names[term.name] for term in typed_terms}
+        for name in vector_names:
+            vectors[name] = _convert_to_elements(rows[name], name, vector_lengths, is_single_row, name in typed_names)
     columns = []
     for name in names:
         stored_name = stored_names[name]
@@ -176,13 +196,41 @@ def _select_columns(
     return columns
 
 
-def _convert_column(decimal_comma_columns: Collection[str], term: Term, values: Any) -> np.ndarray:
+def _is_single_row(rows: Any, scalar_names: list[str]) -> bool | None:
+    """Return whether `rows` holds cells rather than columns, or None if its `scalar_names` do not show that."""
+    if not isinstance(rows, Mapping):
+        return getattr(rows, "ndim", None) == (1 if hasattr(rows, "iloc") else 0)
+    if not scalar_names:
+        return None
+    values = rows[scalar_names[0]]
+    if isinstance(values, str | bytes) or not isinstance(values, Sized) or getattr(values, "ndim", 1) == 0:
+        return True
+    return None if len(values) == 1 else False
+
+
+def _convert_column(
+    decimal_comma_columns: Collection[str], names_by_decimal: dict[str, str], term: Term, values: Any
+) -> np.ndarray:
+    """`names_by_decimal` collects a column with a decimal comma and one with an assumed point in the same call."""
     if isinstance(term, NumericTerm):
         had_comma = bool(decimal_comma_columns) and fold_name(term.name) in decimal_comma_columns
-        return np.atleast_1d(_convert_to_numbers(values, f"column {term.name!r}", may_assume_point=not had_comma))
+
+        def find_decimal(evidence: Set[str]) -> str | None:
+            decimal = choose_decimal(evidence) if list_decimals(evidence) or not had_comma else None
+            if decimal and (decimal == "," or is_point_assumed(evidence)):
+                names_by_decimal[decimal] = term.name
+                if len(names_by_decimal) > 1:
+                    raise InputError(
+                        describe_unproven_point(names_by_decimal[","], names_by_decimal["."], "pass numbers")
+                    )
+            return decimal
+
+        return np.atleast_1d(_convert_to_numbers(values, f"column {term.name!r}", find_decimal))
     try:
         cells, indices = _factorize_cells(values)
-        return term.encoder.encode_cells(cells)[indices]
+        return term.encoder.encode_cells(cells, indices if isinstance(indices, np.ndarray) else None, values)
+    except CellError as error:
+        raise InputError(f"{error} (row index {error.row_index})") from None
     except (TypeError, NotImplementedError) as error:
         raise InputError(f"column {term.name!r} must hold categories: {error}") from error
 
@@ -196,7 +244,7 @@ def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
         return list(distinct_values), row_indices
     if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT and not _holds_objects(values):
         indices, distinct = values.factorize()
-        return [*distinct.tolist(), None], indices
+        return [None, *distinct.tolist()], indices + 1
     method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
     cells = getattr(values, method)() if method else values
     return cells if isinstance(cells, list | tuple | range) else [cells], slice(None)
@@ -207,7 +255,7 @@ def _holds_objects(values: Any) -> bool:
     return str(getattr(values.dtype, "storage", values.dtype)) in ("object", "python")
 
 
-def _convert_to_numbers(values: Any, description: str, *, may_assume_point: bool = True) -> np.ndarray:
+def _convert_to_numbers(values: Any, description: str, find_decimal: _DecimalRule = choose_decimal) -> np.ndarray:
     """Return `values` as a boolean, integer or floating-point array, with NaN for a missing cell."""
     try:
         if hasattr(getattr(values, "type", None), "index_type"):  # NumPy loses the nulls of an Arrow dictionary.
@@ -215,7 +263,7 @@ def _convert_to_numbers(values: Any, description: str, *, may_assume_point: bool
         array = np.ma.filled(values.astype(float), np.nan) if np.ma.isMaskedArray(values) else np.asarray(values)
         if array.dtype.kind in "OSTU":
             cells, indices = _factorize_cells(values if array.ndim == 1 else array.ravel())
-            array = _parse_cells(cells, may_assume_point)[indices].reshape(array.shape)
+            array = _parse_cells(cells, find_decimal)[indices].reshape(array.shape)
     except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InputError(f"{description} must hold numbers: {error}") from error
     if array.dtype.kind not in "biuf":
@@ -223,28 +271,31 @@ def _convert_to_numbers(values: Any, description: str, *, may_assume_point: bool
     return array
 
 
-def _parse_cells(cells: Sequence[Any], may_assume_point: bool) -> np.ndarray:
+def _parse_cells(cells: Sequence[Any], find_decimal: _DecimalRule) -> np.ndarray:
     texts = {
         cell: cell.decode() if isinstance(cell, bytes) else cell for cell in cells if isinstance(cell, str | bytes)
     }
-    evidence = collect_evidence(texts.values())
-    decimal = choose_decimal(evidence) if may_assume_point or list_decimals(evidence) else None
+    decimal = find_decimal(collect_evidence(texts.values()))
     numbers = {cell: parse_number(text, decimal) for cell, text in texts.items()}
     # pandas has a null of its own, which NumPy cannot convert.
     return np.array([None if type(cell).__name__ == "NAType" else numbers.get(cell, cell) for cell in cells], float)
 
 
-def _convert_to_elements(values: Any, name: str, vector_lengths: Mapping[str, int]) -> Any:
+def _convert_to_elements(
+    values: Any, name: str, vector_lengths: Mapping[str, int], is_single_row: bool | None, has_typed_categories: bool
+) -> Any:
     """Return an object whose item `i` holds element `i` of each vector. `values` may also be a single vector."""
-    from detnewton.vectors import convert_to_elements
+    from detnewton.vectors import VectorColumn, check_categorical_vector, convert_to_elements
 
     try:
-        elements, length = convert_to_elements(values)
+        elements, length = convert_to_elements(values, is_single_row, _get_vector_length(name, vector_lengths))
     except (TypeError, ValueError, InputError) as error:
         row = f" at row index {error.row_index}" if hasattr(error, "row_index") else ""
         raise InputError(f"column {name!r} must hold numeric vectors of one length{row}: {error}") from error
     if length is not None:
         check_vector_length(name, length, vector_lengths)
+    if has_typed_categories and isinstance(elements, VectorColumn):
+        check_categorical_vector(name, elements.type)
     return elements
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from detnewton.cell_text import MISSING_CATEGORY
+from detnewton.errors import InputError
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding, InputColumn
 
@@ -79,10 +80,17 @@ def match_coefficients(terms: Sequence[Term], encoding: Encoding) -> list[float]
         if isinstance(term, NumericTerm) and column.categories is None:
             values = [term.coefficient, term.missing_margin if term.allows_missing else 0.0]
         elif isinstance(term, CategoryTerm) and column.categories is not None:
-            values = list(map(term.find_coefficient, column.categories))
+            values = [_match_category(term, category) for category in column.categories]
             values += [term.other_coefficient, term.find_coefficient(MISSING_CATEGORY)]
         matched += values[:feature_count]
     return matched
+
+
+def _match_category(term: CategoryTerm, category: str) -> float:
+    try:
+        return term.find_coefficient(category)
+    except InputError:  # The column had another type.
+        return term.other_coefficient
 
 
 @np.errstate(invalid="ignore", over="ignore")

@@ -2,12 +2,13 @@
 
 import math
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from detnewton.errors import InputError
+from detnewton.errors import CellError, InputError
 
 _SPARK_TYPE = pa.struct(
     {"type": pa.int8(), "size": pa.int32(), "indices": pa.list_(pa.int32()), "values": pa.list_(pa.float64())}
@@ -16,12 +17,6 @@ _SPARK_SPARSE_TYPE = 0
 _MAX_EMPTY_LENGTH = 2**31
 """A column with no rows, or with only nulls, has vectors of any length."""
 _TRANSPOSE_BLOCK_CELL_COUNT = 2**15
-
-
-class InvalidVectorError(InputError):
-    def __init__(self, row_index: int, cause: str) -> None:
-        super().__init__(cause)
-        self.row_index = row_index
 
 
 def is_vector(data_type: pa.DataType) -> bool:
@@ -33,6 +28,16 @@ def is_vector(data_type: pa.DataType) -> bool:
         return False
     predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean, pa.types.is_decimal
     return any(predicate(data_type.value_type) for predicate in predicates)
+
+
+def check_categorical_vector(name: str, vector_type: pa.DataType) -> None:
+    """Elements are read as floats, and Arrow's cast of a decimal does not preserve even small integers."""
+    list_type = vector_type.field("values").type if pa.types.is_struct(vector_type) else vector_type
+    if pa.types.is_decimal(list_type.value_type):
+        raise InputError(
+            f"column {name!r} has categorical elements, but its vectors hold decimals: cast them to integers, "
+            "or store those elements as scalar columns"
+        )
 
 
 def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
@@ -71,7 +76,8 @@ class VectorColumn:
     """A decoded column. The elements of a null vector are null, and a null element is NaN."""
 
     def __init__(self, column: pa.ChunkedArray, length: int) -> None:
-        """Raise `InvalidVectorError` unless each vector is null or has `length` elements."""
+        """Raise `CellError` unless each vector is null or has `length` elements."""
+        self.type = column.type
         self._length = length
         self._chunks = []
         first_row = 0
@@ -87,10 +93,12 @@ class VectorColumn:
         return pa.chunked_array([chunk.get_element(index) for chunk in self._chunks])
 
 
-def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | None]:
+def convert_to_elements(
+    values: Any, is_single_row: bool | None, expected_length: int | None
+) -> tuple[VectorColumn | np.ndarray, int | None]:
     """Return a data frame's column, a matrix or one vector as an object that is indexed by element, and their length.
 
-    The length is None if there is no vector.
+    The length is None if there is no vector. `is_single_row` is None if the container of `values` does not show it.
     """
     if hasattr(values, "toArray"):
         values = values.toArray()
@@ -100,13 +108,10 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
     if hasattr(values, "to_arrow"):
         values = values.to_arrow()
     if isinstance(values, dict) or values is None or (isinstance(values, float) and math.isnan(values)):
-        values = [values]
-    if not isinstance(values, pa.Array | pa.ChunkedArray):
-        vectors = [value.toArray() if hasattr(value, "toArray") else _fill_masked(value) for value in values]
-        is_spark = any(isinstance(vector, dict) for vector in vectors)
-        values = pa.array(vectors, _SPARK_TYPE if is_spark else None, from_pandas=True)
-        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
-            values = pa.ListArray.from_arrays([0, len(values)], values)
+        values = _build_vector_array([values])
+    elif not isinstance(values, pa.Array | pa.ChunkedArray):
+        items = list(values)
+        values = _build_vector_array([items] if _is_single_vector(items, is_single_row, expected_length) else items)
     if values.null_count == len(values):
         return np.broadcast_to(np.nan, (_MAX_EMPTY_LENGTH, len(values))), None
     if not is_vector(values.type):
@@ -115,8 +120,54 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
     return VectorColumn(pa.chunked_array([values]) if isinstance(values, pa.Array) else values, length), length
 
 
+def _is_missing(value: Any) -> bool:
+    return (
+        value is None or type(value).__name__ == "NAType" or (isinstance(value, float | np.floating) and value != value)
+    )
+
+
+def _is_number(value: Any) -> bool:
+    return isinstance(value, int | float | np.number | np.bool_) or _is_missing(value)
+
+
+def _is_single_vector(items: list[Any], is_single_row: bool | None, expected_length: int | None) -> bool:
+    """Return whether `items` are the elements of one vector, rather than the vectors of several rows."""
+    if is_single_row is False or not all(_is_number(item) or isinstance(item, Decimal) for item in items):
+        return False
+    if is_single_row or not all(map(_is_missing, items)):
+        return True
+    if len(items) > 1 and expected_length in (None, len(items)):
+        raise ValueError(
+            f"{len(items)} missing values are either one vector or {len(items)} rows; pass a data frame or a table"
+        )
+    return False
+
+
+def _build_vector_array(vectors: list[Any]) -> pa.Array:
+    is_spark = any(isinstance(vector, dict) for vector in vectors)
+    return pa.array(
+        vectors if is_spark else _widen_vectors(vectors), _SPARK_TYPE if is_spark else None, from_pandas=True
+    )
+
+
+def _widen_vectors(vectors: list[Any]) -> list[Any]:
+    """Convert each vector to floats by itself, because Arrow would infer one element type from all rows."""
+    vectors = [vector.toArray() if hasattr(vector, "toArray") else _fill_masked(vector) for vector in vectors]
+    arrays = {
+        index: np.asarray(item) for index, item in enumerate(vectors) if isinstance(item, list | tuple | np.ndarray)
+    }
+    objects = (element for array in arrays.values() if array.dtype.kind not in "biuf" for element in array.flat)
+    if not all(map(_is_number, objects)):
+        return vectors  # Arrow converts decimals as it does those of a file. Other objects are refused.
+    float_type = np.float32 if all(array.dtype == np.float32 for array in arrays.values()) else np.float64
+    for index, array in arrays.items():
+        elements = [np.nan if _is_missing(item) else item for item in array] if array.dtype == object else array
+        vectors[index] = np.asarray(elements, float_type)
+    return vectors
+
+
 def _fill_masked(values: Any) -> Any:
-    """Return a masked array with its masked elements missing. A float keeps its type, which spells its category."""
+    """Return a masked array with its masked elements missing. A float keeps its type, which has its own exact range."""
     if not (np.ma.isMaskedArray(values) and np.ma.is_masked(values)):
         return values
     if values.dtype.kind not in "fiub":
@@ -128,7 +179,7 @@ def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
     def check_rows(is_invalid: np.ndarray, cause: str, row_indexes: np.ndarray | None = None) -> None:
         if is_invalid.any():
             index = int(is_invalid.argmax())
-            raise InvalidVectorError(first_row + (index if row_indexes is None else int(row_indexes[index])), cause)
+            raise CellError(first_row + (index if row_indexes is None else int(row_indexes[index])), cause)
 
     is_spark = pa.types.is_struct(chunk.type)
     fields = dict(zip(chunk.type.names, chunk.flatten(), strict=True)) if is_spark else {}

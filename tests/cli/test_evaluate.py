@@ -98,10 +98,7 @@ def test_weight_column_is_required_in_every_file_if_one_has_it(tmp_path, unweigh
     assert f"{unweighted_name}: column 'importance' is missing" in result.stderr
 
 
-@pytest.mark.parametrize(
-    "empty_name",
-    [pytest.param("a.csv", marks=pytest.mark.xfail(strict=True, reason="is_empty_file is false for CSV")), "c.parquet"],
-)
+@pytest.mark.parametrize("empty_name", ["a.csv", "c.parquet"])
 def test_weight_column_of_an_empty_file_is_ignored(tmp_path, empty_name):
     (directory := tmp_path / "data").mkdir()
     FRAME.drop(columns="importance").to_csv(directory / "b.csv", index=False)

@@ -117,7 +117,7 @@ def test_ambiguous_file_is_refused_with_its_cause(tmp_path, content, expected):
         read_rows(write_file(tmp_path, content))
 
 
-@pytest.mark.parametrize("other_cell", ["a", "3,17", "0.5"])
+@pytest.mark.parametrize("other_cell", ["a", "3,17,5", "0.5"])
 @pytest.mark.parametrize(
     ("texts", "dialect", "expected"),
     [
@@ -227,7 +227,7 @@ def test_unescaped_text_never_changes_the_rows(tmp_path_factory, notes):
         (r"\\server,a", r'x,"55\" tv"', r"\\server"),
         (r"\N,a", r'x,"55\" tv, black"', r"\N"),
         (r'"EU\\sales, north",a', r'x,"55\" tv"', r"EU\sales, north"),
-        (r'"\\server, north",a', r'x,"55"" tv"', r"\\server, north"),
+        (r'"\\server\share, north",a', r'x,"55"" tv"', r"\\server\share, north"),
         (r"\N,a\,b", "x,a", r"\N"),
         ('"news","running shoes', "x,a", "news"),
     ],
@@ -282,16 +282,18 @@ def test_hadoop_lz4_is_refused_with_its_cause(tmp_path):
     assert read_rows(write_file(tmp_path, pa.compress(CLEAN.encode(), "lz4", asbytes=True), "a.csv.lz4")) == CLEAN_ROWS
 
 
-@pytest.mark.xfail(strict=True, reason="these bytes are also a standard file whose value has two backslashes")
-def test_escaped_backslash_is_recognized_without_an_escaped_quote(tmp_path):
-    (span,) = open_table(write_file(tmp_path, 'x,site\n1,"EU\\\\sales, north"\n'), DETECTED_DIALECT).read_spans(
-        ["site"]
-    )
-    assert next(span.read_columns(["site"])).to_pylist() == ["EU\\sales, north"]
+def test_backslashes_that_all_come_in_pairs_need_the_option(tmp_path):
+    file = write_file(tmp_path, 'x,site\n1,"EU\\\\sales, north"\n\\N,a\\\\b\n')
+    with pytest.raises(InputError, match=r"column 'site' on line 2 .*--escapes all.*--escapes none"):
+        read_texts(file, "site")
+    assert read_texts(file, "x") == ["1", r"\N"]
+    assert read_texts(file, "site", escapes="none") == [r"EU\\sales, north", r"a\\b"]
+    assert read_texts(file, "site", escapes="quoted") == [r"EU\sales, north", r"a\\b"]
+    assert read_texts(file, "site", escapes="all") == [r"EU\sales, north", r"a\b"]
 
 
-def read_texts(file, name):
-    spans = open_table(file, DETECTED_DIALECT).read_spans([name])
+def read_texts(file, name, **dialect):
+    spans = open_table(file, CsvDialect(**dialect)).read_spans([name])
     return [text for span in spans for text in next(span.read_columns([name])).to_pylist()]
 
 
@@ -312,8 +314,9 @@ def test_escapes_outside_quotes_are_removed_in_every_row(
     file = write_file(tmp_path, output.getvalue())
     if quoting == csv.QUOTE_MINIMAL and {",", "\n"} & set(rare_text):
         # Spark writes the same bytes for cells whose backslashes come in pairs.
-        with pytest.raises(InputError, match="either one, as pandas writes it, or two, as Spark does"):
+        with pytest.raises(InputError, match=r"pandas writes it \(--escapes all\), or two, as Spark does"):
             read_texts(file, "site")
+        assert read_texts(file, "site", escapes="all") == texts
         assert read_texts(file, "y") == ["2"] * len(texts)
     else:
         assert read_texts(file, "site") == texts
@@ -372,7 +375,6 @@ def test_standard_file_keeps_its_backslashes(
         ("45.300\t1", "45.300\t1.234.567"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="journal/thousands-points-beside-decimal-commas.md")
 def test_point_is_not_assumed_beside_a_column_with_decimal_commas(tmp_path, names, part_count, first_row, last_row):
     file = write_file(tmp_path, "income\tprice\n" + f"{first_row}\n" * 12_000 + f"{last_row}\n")
     if part_count:
@@ -383,7 +385,6 @@ def test_point_is_not_assumed_beside_a_column_with_decimal_commas(tmp_path, name
     assert read_rows(file, ["income"], decimal=",")[-1] == (int(last_row.split()[0].replace(".", "")),)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only columns in use contradict an assumed point")
 def test_point_is_not_assumed_beside_an_excluded_column_with_decimal_commas(tmp_path):
     file = write_file(tmp_path, "income\tprice\n45.300\t12,53\n61.250\t7,5\n")
     with pytest.raises(InputError, match="--decimal"):
@@ -405,6 +406,8 @@ def test_only_two_numeric_columns_contradict_an_assumed_point(tmp_path, rows, ex
     assert list(zip(*cells.read_values(span, ["x", "y"]), strict=True)) == expected
 
 
-def test_small_part_file_with_both_decimal_marks_is_read(tmp_path):
+def test_stated_point_settles_a_file_with_both_decimal_marks(tmp_path):
     file = write_file(tmp_path, "income\tprice\n45.629\t11,87\n48.202\t12,10\n")
-    assert read_rows(file, ["income", "price"]) == [(45.629, 11.87), (48.202, 12.1)]
+    assert read_rows(file, ["income", "price"], decimal=".") == [(45.629, 11.87), (48.202, 12.1)]
+    with pytest.raises(InputError, match="'1,520', whose separator may be"):
+        read_rows(write_file(tmp_path, "x\tlabel\n11,87\t0\n1,520\t1\n"), decimal=".")

@@ -1,5 +1,7 @@
 """List columns and Spark ML vector columns give the features `NAME[i]`, in training and in scoring."""
 
+from decimal import Decimal
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -15,7 +17,6 @@ from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.objective.encoding import Encoding, InputColumn
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model, build_model
 
 SPARK_TYPE = pa.struct(
@@ -138,14 +139,12 @@ def test_masked_element_is_missing(convert, data_type):
         MODEL.predict_proba({"v": convert(matrix)})
 
 
-@expect_known_issue("Arrow infers an integer type for a float16 beside a Python int")
 def test_float16_vector_beside_integers_keeps_its_fractions():
     vector = np.linspace(0, 0.9, 12, dtype=np.float16)
     scores = MODEL.predict_proba({"v": [vector, [0] * 12]})
-    check_expectation(np.isclose(scores[0], MODEL.predict_proba({"v": [vector]})[0]), scores)
+    assert_allclose(scores[:1], MODEL.predict_proba({"v": vector.astype(float)}), rtol=1e-14)
 
 
-@expect_known_issue("a vector of missing elements equals a column of missing vectors")
 def test_single_row_of_missing_elements_has_one_score():
     model = build_encoded_model(
         Encoding(
@@ -153,8 +152,25 @@ def test_single_row_of_missing_elements_has_one_score():
             allows_missing=True,
         )
     )
-    scores = model.predict_proba({"v": [np.nan, np.nan]})
-    check_expectation(len(scores) == 1, scores)
+    frame = pd.DataFrame({"v": [[np.nan, np.nan]]})
+    assert model.predict_proba(frame.iloc[0]).tolist() == model.predict_proba(frame).tolist()
+    assert len(model.predict_proba(pd.DataFrame({"v": [np.nan, np.nan]}))) == 2
+    with pytest.raises(InputError, match="either one vector or 2 rows; pass a data frame"):
+        model.predict_proba({"v": [np.nan, np.nan]})
+
+
+def test_scalar_column_of_a_mapping_shows_its_row_count():
+    columns = InputColumn("x"), InputColumn("v[1]", has_indicator=True)
+    model = build_encoded_model(Encoding(columns=columns, allows_missing=True), vector_lengths={"v": 2})
+    (score,) = model.predict_proba({"x": 1, "v": [None, None]})
+    assert model.predict_proba({"x": [1, 1], "v": [None, None]}).tolist() == [score, score]
+
+
+@pytest.mark.parametrize("vector", [[Decimal("1.25")] * 12, [True, False] * 6], ids=["decimals", "booleans"])
+def test_single_row_is_scored_with_any_element_type(vector):
+    expected = MODEL.predict_proba({"v": np.array([vector], float)})
+    for row in {"v": vector}, pd.DataFrame({"v": [vector]}).iloc[0]:
+        assert_allclose(MODEL.predict_proba(row), expected, rtol=1e-14, strict=True)
 
 
 def test_mapping_may_hold_a_matrix():
@@ -221,12 +237,8 @@ def test_masked_text_element_is_missing():
     assert_array_equal(model.predict_proba({"v": matrix}), model.predict_proba({"v[1]": [np.nan, 2.5]}))
 
 
-@expect_known_issue("only the rows with a masked element become floats, and Arrow refuses the mixture")
 def test_masked_boolean_rows_are_scored():
     model = build_encoded_model(Encoding(columns=(InputColumn("v[1]", has_indicator=True),), allows_missing=True))
     matrix = np.ma.array([[True, False], [True, True]], mask=[[False, True], [False, False]])
-    try:
-        scores = model.predict_proba({"v": list(matrix)})
-    except InputError as error:
-        check_expectation(False, error)
+    scores = model.predict_proba({"v": list(matrix)})
     assert_array_equal(scores, model.predict_proba({"v": matrix}))

@@ -44,7 +44,7 @@ TEXT_FORMATS = {
     "price": [str, "{:e}".format, "{:,.3f}".format, " {} ".format],
     "member": BOOLEAN_FORMATS,
     "hour": [str, "{:02}".format, "{:.1f}".format],
-    "tier": [str, "{:.4f}".format, lambda value: f"{float(value):g}"],
+    "tier": [str],
     "code": [str, "{:05}".format, "{:.2f}".format],
     "campaign": [str],
     "city": [str, " {}".format, "{} ".format, lambda value: unicodedata.normalize("NFD", value)],
@@ -54,7 +54,7 @@ NUMBER_TYPES = {
     "price": [pa.float32(), pa.float64()],
     "member": [pa.bool_(), pa.int8()],
     "hour": [pa.uint8(), pa.float64()],
-    "tier": [pa.decimal128(9, 2), pa.decimal128(9, 4), pa.float32()],
+    "tier": [pa.decimal128(9, 2)],
     "code": [pa.int32(), pa.float32()],
     "campaign": [pa.int64(), pa.uint64()],
     "is_new": [pa.bool_(), pa.int64()],
@@ -67,27 +67,22 @@ def draw_rows(generator):
     }
 
 
-def store_rows(generator, rows, labels, path, training_formats):
-    """Write the rows in a random way. Return the settings that read them, and the tables of other programs' readers.
-
-    `training_formats` is empty unless the file is trained on: there, two texts with one value are two categories.
-    """
+def store_rows(generator, rows, labels, path, is_training):
+    """Write the rows in a random way. Return the settings that read them, and the tables of other readers."""
 
     def choose_item(items):
         return items[generator.integers(len(items))]
 
     def format_column(name, marker):
-        format_value = training_formats.get(name) or choose_item(TEXT_FORMATS[name])
+        format_value = choose_item(TEXT_FORMATS[name])
         return [marker if value is None else format_value(value) for value in rows[name]]
 
     if path.suffix != ".csv":
         columns = {"label": labels}
         for name in generator.permutation(list(VALUES)).tolist():
-            needs_number = training_formats and name not in SETTINGS.categorical
+            needs_number = is_training and name not in SETTINGS.categorical
             if needs_number or (name in NUMBER_TYPES and generator.random() < 0.6):
-                # Arrow rounds a decimal to a float correctly only by way of text.
-                values = pa.array(rows[name]).cast(pa.string()) if name == "tier" else pa.array(rows[name])
-                columns[name] = values.cast(choose_item(NUMBER_TYPES[name]))
+                columns[name] = pa.array(rows[name]).cast(choose_item(NUMBER_TYPES[name]))
             else:
                 text_types = [pa.string(), pa.large_string(), pa.dictionary(pa.int8(), pa.string())]
                 columns[name] = pa.array(format_column(name, None), choose_item(text_types))
@@ -109,7 +104,7 @@ def store_rows(generator, rows, labels, path, training_formats):
         delimiter=delimiter if delimiter == "^" else msgspec.UNSET,
         encoding=encoding if encoding == "cp1252" else msgspec.UNSET,
     )
-    return settings, [pd.read_csv(path, sep=delimiter, encoding=encoding), columns]
+    return settings, [pd.read_csv(path, sep=delimiter, encoding=encoding, dtype={"tier": str}), columns]
 
 
 def encode_rows(rows, encoding):
@@ -138,10 +133,7 @@ def test_all_scorers_agree_on_every_storage(tmp_path, seed):
     rows, labels = draw_rows(generator), generator.integers(2, size=ROW_COUNT)
     paths = [tmp_path / f"{index}.{generator.choice(['csv', 'csv', 'parquet', 'arrow'])}" for index in range(10)]
     training_paths = paths[: 1 + seed % 3]
-    formats = {name: generator.choice(TEXT_FORMATS[name]) for name in SETTINGS.categorical if name != "city"}
-    stored = {
-        path: store_rows(generator, rows, labels, path, formats if path in training_paths else {}) for path in paths
-    }
+    stored = {path: store_rows(generator, rows, labels, path, path in training_paths) for path in paths}
     profiles = ProfileSum()
     for path in training_paths:
         (file,) = find_files(str(path))

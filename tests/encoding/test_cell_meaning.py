@@ -18,9 +18,7 @@ from detnewton.data.tables import open_table
 from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
-from detnewton.formats.splits import SplitSize
 from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.objective.profile import ProfileSum, SplitProfile, merge_profiles
 from tests.support.commands import run_command
 from tests.support.models import build_encoded_model
 
@@ -32,39 +30,6 @@ def build_category_model(*categories, matches_values=True):
 def get_feature_names(model, values):
     margins = model.compute_margins({"c": values}) - model.intercept
     return [model.feature_names[np.abs(margin - model.coefficients).argmin()] for margin in margins]
-
-
-@pytest.mark.parametrize(
-    ("splits", "expected"),
-    [
-        ([["007", "7"]], InputColumn("c", ("007", "7"))),
-        ([["1.1", "1.10"], ["1.1"]], InputColumn("c", ("1.1", "1.10"))),
-        ([["1.1"], ["1.10"]], InputColumn("c", ("1.1", "1.10"))),
-        ([["07"], ["07"], ["7"]], InputColumn("c", ("07", "7"))),
-        ([["07"], ["07"], [7]], InputColumn("c", ("07",), aliases=("7",))),
-        ([["1.10"], [1.1], ["1.1"]], InputColumn("c", ("1.1", "1.10"))),
-        ([[1], [1], ["Yes"]], InputColumn("c", ("1",), aliases=("Yes",))),
-        ([["NA", "EU", "\\N"]], InputColumn("c", ("EU", "NA"), True, ("\\N",))),
-        ([["NA", "10"]], InputColumn("c", ("10",), True, ("NA",))),
-        ([["a b", "a\xa0b  "], ["a b"]], InputColumn("c", ("a b",), aliases=("a\xa0b  ",))),
-    ],
-)
-@pytest.mark.parametrize("is_packed", [False, True])
-def test_spellings_are_merged_unless_the_column_distinguishes_them(splits, expected, is_packed):
-    profiles = [
-        SplitProfile(
-            size=SplitSize(),
-            category_counts={"c": dict.fromkeys(map(str, values), 10)},
-            missing_columns=[],
-            typed_spellings={"c": [str(value) for value in values if not isinstance(value, str)]},
-        )
-        for values in splits
-    ]
-    total = ProfileSum()
-    for profile in [merge_profiles(profiles)] if is_packed else profiles:
-        (part := ProfileSum()).add_profile(profile)
-        total.add_sum(part)
-    assert total.build_encoding(["c"], allows_missing=False).columns == (expected,)
 
 
 def test_own_spelling_precedes_the_value():

@@ -48,7 +48,7 @@ TEXT_TYPES = [pa.string(), pa.large_string(), pa.string_view(), pa.dictionary(pa
     [
         *((pa.array(TEXTS, data_type), TEXT_COUNTS) for data_type in TEXT_TYPES),
         (pa.array([7, -1, 7, None]), {"7": 2, "-1": 1}),
-        (pa.array([7.0, 0.1, -0.0, math.nan], pa.float32()), {"7": 1, "0.1": 1, "0": 1}),
+        (pa.array([7.0, 0.0, math.nan], pa.float32()), {"7": 1, "0": 1}),
         (pa.array([True, False, True, None]), {"true": 2, "false": 1}),
         (pa.array([Decimal(7), None]), {"7": 1}),
         (pa.array([None, None]), {}),

@@ -14,7 +14,7 @@ from scipy.special import expit
 from detnewton import Model
 from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
-from detnewton.objective.encoding import Encoding, InputColumn
+from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
 from tests.support.exports import load_onnx, load_skops
 from tests.support.models import build_encoded_model, build_model
 
@@ -119,8 +119,8 @@ def test_cells_that_the_encoding_does_not_allow_are_refused(tmp_path, allows_mis
 
 
 def test_unknown_format_version_is_refused_in_a_response_too():
-    with pytest.raises(msgspec.ValidationError, match="format_version 4"):
-        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 4}, Model)
+    with pytest.raises(msgspec.ValidationError, match="format_version 5"):
+        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 5}, Model)
 
 
 def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():
@@ -139,6 +139,7 @@ def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():
         (InputColumn("x"), False, {"x": 1.5}, 3),  # A retrain that resumed from a checkpoint of release 0.2.0.
         (InputColumn("x"), True, {"x": 0.0}, 2),
         (InputColumn("x", has_indicator=True), True, {}, 2),
+        (InputColumn("x", ("7",), category_type=CategoryType.INTEGER), True, {}, 4),
         (InputColumn("x", ("7",)), True, {}, 3),
         (InputColumn("x", ("7",)), False, {}, 2),
     ],

@@ -14,7 +14,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.errors import InputError
 from detnewton.export.evaluation import evaluate_files
 from detnewton.export.predictions import score_file
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import CsvDialect, DataSettings
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.terms import sum_terms
 from tests.support.models import build_encoded_model, build_model
@@ -223,7 +223,6 @@ def test_hard_link_to_a_file_that_is_being_scored_is_no_change(tmp_path, monkeyp
     assert score_file(SINGLE_FEATURE_MODEL, str(path), None) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/thousands-points-beside-decimal-commas.md")
 def test_only_the_scored_file_contradicts_an_assumed_point_in_another_column(tmp_path):
     model = build_model(feature_names=["x", "y"], coefficients=[1.0, 0.0], intercept=0.0, decimal_comma_columns=["y"])
     (path := tmp_path / "rows.tsv").write_text("x\ty\n1.500\t0.5\n")
@@ -234,14 +233,15 @@ def test_only_the_scored_file_contradicts_an_assumed_point_in_another_column(tmp
         score_file(model, str(path), None)
 
 
-def test_rows_with_both_decimal_marks_are_scored_without_the_rows_that_prove_the_point(tmp_path):
+def test_rows_with_both_decimal_marks_are_scored_with_a_stated_point(tmp_path):
     model = build_model(feature_names=["x", "y"], coefficients=[1.0, -1.0], intercept=0.0, decimal_comma_columns=["y"])
     (path := tmp_path / "rows.tsv").write_text("x\ty\n12.629\t11,87\n")
-    score_file(model, str(path), tmp_path / "scores.csv")
+    with pytest.raises(InputError, match="'y' has a decimal comma, and column 'x'"):
+        model.predict_proba({"x": ["12.629"], "y": ["11,87"]})
+    score_file(model, str(path), tmp_path / "scores.csv", dialect=CsvDialect(decimal="."))
     np.testing.assert_allclose(pd.read_csv(tmp_path / "scores.csv")["probability"], [expit(12.629 - 11.87)])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/thousands-points-beside-decimal-commas.md")
 def test_decimal_comma_in_another_file_contradicts_an_assumed_point_in_another_column(tmp_path):
     model = build_model(feature_names=["x", "y"], coefficients=[1.0, 0.0], intercept=0.0)
     (tmp_path / "a.tsv").write_text("x\ty\n2.155\t12\n546\t12\n")

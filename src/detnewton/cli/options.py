@@ -125,6 +125,11 @@ def add_dialect_options(parser: argparse.ArgumentParser) -> None:
         "--decimal", choices=[".", ","], metavar="CHARACTER", help="'.' or ',' (default: detected for each column)"
     )
     group.add_argument("--encoding", metavar="NAME", help="such as cp1252 (default: UTF-8, or by the byte order mark)")
+    group.add_argument(
+        "--escapes",
+        choices=["none", "quoted", "all"],
+        help="fields with backslash escapes: none (standard), quoted (Spark) or all (MySQL) (default: detected)",
+    )
 
 
 def add_data_options(parser: argparse.ArgumentParser) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.arrow_arrays import convert_to_numpy, factorize_column
-from detnewton.cell_text import PLAIN_NUMBER_PATTERNS, AmbiguousNumberError, parse_number
+from detnewton.cell_text import DECIMAL_ADVICE, PLAIN_NUMBER_PATTERNS, AmbiguousNumberError, parse_number
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
 from detnewton.data.rounded_integers import report_rounded_integers
@@ -47,7 +47,7 @@ def _convert_to_floats(column: pa.ChunkedArray, name: str, span: RowSpan, allows
         column = _cast_to_float(column.cast(value_type))
     if column.null_count:
         if not allows_missing:
-            raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
+            raise describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
         column = column.cast(pa.float32() if column.type == pa.float32() else pa.float64(), safe=False)
     dtype = _NUMPY_TYPES[column.type.id]
     chunks = [convert_to_numpy(chunk, dtype, np.nan) for chunk in column.chunks if len(chunk)]
@@ -84,7 +84,7 @@ def check_finite(values: np.ndarray, name: str, span: RowSpan) -> None:
 def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str) -> None:
     if not is_valid.all():
         index = int(is_valid.argmin())
-        raise _describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
+        raise describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
 
 
 def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[Iterator[Any], np.ndarray]:
@@ -96,12 +96,12 @@ def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> t
             return value and value.decode()
         except UnicodeDecodeError:
             cause = f"{value[:80]!r} is not UTF-8: {ENCODING_ADVICE}"
-            raise _describe_cell(name, span, int((indices == index).argmax()), cause) from None
+            raise describe_cell(name, span, int((indices == index).argmax()), cause) from None
 
     return starmap(decode_text, enumerate(values)) if span.text_source else values, indices
 
 
-def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:
+def describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:
     row = span.first_row + index
     line = f" (line {span.text_source.get_line(row)})" if span.text_source else ""
     return InputError(f"column {name!r}, row {row + 1}: {cause}{line}")
@@ -136,14 +136,14 @@ def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missin
             numbers[index] = parse_number(text, decimal)
         except ValueError as error:
             is_dialect = span.text_source and (context.text_format.decimal or isinstance(error, AmbiguousNumberError))
-            remedy = "state --decimal . or --decimal ," if is_dialect else "correct it or exclude the column"
+            remedy = DECIMAL_ADVICE if is_dialect else "correct it or exclude the column"
             row = np.flatnonzero(~is_plain)[(indices == index).argmax()]
-            raise _describe_cell(name, span, int(row), f"{error}; {remedy}") from None
+            raise describe_cell(name, span, int(row), f"{error}; {remedy}") from None
     values = np.empty(len(column))
     values[is_plain], values[~is_plain] = _cast_plain_numbers(column.filter(mask), decimal), numbers[indices]
     if not allows_missing and (is_missing := np.isnan(values)).any():
         text = column[row_index := int(is_missing.argmax())].as_py()
-        raise _describe_cell(name, span, row_index, f"expected a number, got {text!r}" if text else "the cell is empty")
+        raise describe_cell(name, span, row_index, f"expected a number, got {text!r}" if text else "the cell is empty")
     return values
 
 

@@ -3,7 +3,7 @@
 import glob
 import re
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
@@ -16,7 +16,7 @@ from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.scoring import parse_element_name
-from detnewton.vectors import is_vector
+from detnewton.vectors import check_categorical_vector, is_vector
 
 # pandas writes an unnamed row index under these names, to CSV and to Parquet.
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
@@ -98,6 +98,12 @@ def check_columns(
             raise InputError(
                 f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"
             )
+
+
+def check_categorical_elements(table: TableFile, categorical_names: Iterable[str]) -> None:
+    for vector_name, _ in filter(None, map(parse_element_name, map(table.resolve_name, categorical_names))):
+        if vector_name in table.vector_types:
+            check_categorical_vector(vector_name, table.vector_types[vector_name])
 
 
 def match_columns(table: TableFile, names: Collection[str]) -> dict[str, str]:

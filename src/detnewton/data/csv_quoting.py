@@ -13,6 +13,8 @@ from detnewton.data.csv_header import CsvHeader
 
 _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
+_LITERAL_BACKSLASH = re.compile(rb"\\(?![Ntnr])")
+"""A writer that escapes backslashes leaves a single one only in the null marker and for a control character."""
 
 
 class Quoting(enum.Enum):
@@ -33,6 +35,17 @@ class Quoting(enum.Enum):
     @property
     def allows_line_breaks(self) -> bool:
         return self.value < Quoting.STRAY_QUOTES.value
+
+
+class FileQuoting(NamedTuple):
+    quoting: Quoting
+    """Each row is parsed with it first."""
+    has_ambiguous_pairs: bool = False
+    """Two backslashes that `quoting` keeps may also be one that is escaped."""
+
+
+STATED_QUOTINGS = {"none": Quoting.STANDARD, "quoted": Quoting.BACKSLASH, "all": Quoting.ESCAPED_DELIMITERS}
+"""By `CsvDialect.escapes`."""
 
 
 @cache
@@ -124,18 +137,19 @@ def build_escape_line_pattern(header: CsvHeader) -> str:
     return rf'\\[{delimiter}\r\n]|^(?:(?:{spaces}"{_BACKSLASH_CONTENT}"|{unquoted}){delimiter})*{unquoted}\\"'
 
 
-def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting | None:
+def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> FileQuoting:
     """Return the file's use of the backslash: `STANDARD`, unless the file is well formed only with escapes.
 
     One row cannot decide this: the standard quoting takes an escaped quote for a closing one, and keeps both
-    characters of an escaped backslash. Return None for `BACKSLASH` where a pair outside quotes may be an escape.
+    characters of an escaped backslash.
     """
     grammars = _STANDARD_GRAMMAR, _BACKSLASH_GRAMMAR, _NULL_MARKER_GRAMMAR, _PAIRED_BACKSLASH_GRAMMAR
     states: dict[_Grammar, bool | None] = dict.fromkeys(grammars, False)
-    is_in_quotes = has_unquoted_escapes = False
+    is_in_quotes = has_unquoted_escapes = has_literal_backslash = False
     for content, byte_count, offsets in blocks:
         text, scanned_count = content.decode("latin-1") if offsets else "", 0
         standard_state = states[_STANDARD_GRAMMAR]
+        has_literal_backslash |= bool(_LITERAL_BACKSLASH.search(content[:byte_count].replace(rb"\\", b"")))
         for offset in offsets:
             if _needs_unquoted_escapes(text, offset, header):
                 lines, scanned_count = content[scanned_count:offset], offset
@@ -143,17 +157,16 @@ def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting | 
                 standard_state = _STANDARD_GRAMMAR.continue_scan(lines, header, standard_state)
                 if not is_in_quotes:  # Otherwise the line is part of a quoted value.
                     if standard_state is None or not (standard_state or _starts_standard_rows(text, offset, header)):
-                        return Quoting.ESCAPED_DELIMITERS
+                        return FileQuoting(Quoting.ESCAPED_DELIMITERS)
                     has_unquoted_escapes = True  # Unless the rest of the file is standard too.
         is_in_quotes = bool(_STRAY_QUOTE_GRAMMAR.continue_scan(content[scanned_count:byte_count], header, is_in_quotes))
         states = {item: item.continue_scan(content[:byte_count], header, state) for item, state in states.items()}
     if has_unquoted_escapes and states[_STANDARD_GRAMMAR] is not False:
-        return Quoting.ESCAPED_DELIMITERS
+        return FileQuoting(Quoting.ESCAPED_DELIMITERS)
     if states[_STANDARD_GRAMMAR] is False or states[_BACKSLASH_GRAMMAR] is not False:
-        return Quoting.STANDARD
-    if states[_PAIRED_BACKSLASH_GRAMMAR] is False and states[_NULL_MARKER_GRAMMAR] is not False:
-        return None
-    return Quoting.BACKSLASH
+        return FileQuoting(Quoting.STANDARD, has_ambiguous_pairs=not has_literal_backslash)
+    may_be_escaped = states[_PAIRED_BACKSLASH_GRAMMAR] is False and states[_NULL_MARKER_GRAMMAR] is not False
+    return FileQuoting(Quoting.BACKSLASH, has_ambiguous_pairs=may_be_escaped)
 
 
 def _starts_standard_rows(text: str, start: int, header: CsvHeader) -> bool:

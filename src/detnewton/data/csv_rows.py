@@ -20,7 +20,14 @@ import pyarrow.csv
 
 from detnewton.cell_text import NUMBER, is_missing_number
 from detnewton.data.csv_header import BLANK_CHARACTERS, END_OF_FILE_CHARACTER, LINE_COLUMN, CsvHeader, EmptyRows
-from detnewton.data.csv_quoting import Quoting, TextBlock, build_escape_line_pattern, detect_quoting, parse_row
+from detnewton.data.csv_quoting import (
+    FileQuoting,
+    Quoting,
+    TextBlock,
+    build_escape_line_pattern,
+    detect_quoting,
+    parse_row,
+)
 from detnewton.data.errors import AmbiguousEscapeError
 from detnewton.errors import InputError
 
@@ -40,7 +47,7 @@ def read_batches(
     header: CsvHeader,
     names: list[str],
     empty_rows: EmptyRows,
-    get_quoting: Callable[[], Quoting | None],
+    get_quoting: Callable[[], FileQuoting],
 ) -> Iterator[pa.RecordBatch]:
     """Yield `names` as strings that are not validated as UTF-8, and `LINE_COLUMN`. `source` is from `open_text`.
 
@@ -63,7 +70,7 @@ def read_batches(
             yield from table.to_batches()
 
 
-def read_quoting(source: pa.NativeFile, header: CsvHeader) -> Quoting | None:
+def read_quoting(source: pa.NativeFile, header: CsvHeader) -> FileQuoting:
     """Return `detect_quoting`, with which each row is parsed first. `source` is from `open_text`."""
     return detect_quoting((block.build_text_block() for block in _read_blocks(source, header, EmptyRows.OMIT)), header)
 
@@ -85,12 +92,12 @@ def _read_blocks(source: pa.NativeFile, header: CsvHeader, empty_rows: EmptyRows
 
 
 def _parse_block(
-    block: "_Block", header: CsvHeader, names: list[str], get_quoting: Callable[[], Quoting | None]
+    block: "_Block", header: CsvHeader, names: list[str], get_quoting: Callable[[], FileQuoting]
 ) -> tuple[pa.Table, int]:
     """Return the block's rows and the next block's line. A row's cells do not depend on the block's other rows."""
     quotings, irregular_lines = list(Quoting), block.find_irregular_lines()
-    detected = get_quoting() if block.may_have_escapes() else Quoting.STANDARD
-    if (first := detected or Quoting.BACKSLASH) is not Quoting.STANDARD:
+    first, has_ambiguous_pairs = get_quoting() if block.may_have_escapes() else FileQuoting(Quoting.STANDARD)
+    if first is not Quoting.STANDARD:
         quotings = [first, *(item for item in Quoting if item not in (first, Quoting.STANDARD))]
         irregular_lines = sorted({*irregular_lines, *block.find_backslash_lines()})
 
@@ -98,8 +105,8 @@ def _parse_block(
         text, line_numbers, stop_line = block.rewrite_lines(indexes, quotings)
         lines = pa.Array.from_buffers(pa.int64(), len(line_numbers), [None, pa.py_buffer(line_numbers)])
         table = _parse_rows(text, header, names)
-        if detected is None:
-            _check_backslash_pairs(table, header, line_numbers)
+        if has_ambiguous_pairs:
+            _check_backslash_pairs(table, header, line_numbers, first)
         return table.append_column(LINE_COLUMN, lines), block.first_line + stop_line
 
     with suppress(pa.ArrowInvalid, _FieldCountError):
@@ -110,16 +117,21 @@ def _parse_block(
     return parse_lines(list(range(block.line_count)))
 
 
-def _check_backslash_pairs(table: pa.Table, header: CsvHeader, line_numbers: np.ndarray) -> None:
-    """For a file whose `detect_quoting` is None, in which exactly the fields with a separator are quoted."""
+def _check_backslash_pairs(table: pa.Table, header: CsvHeader, line_numbers: np.ndarray, quoting: Quoting) -> None:
+    """With `Quoting.BACKSLASH`, a field with a separator was quoted, so its backslashes are not ambiguous."""
     text = rf"[^{re.escape(header.delimiter)}\r\n]*"
+    is_standard = quoting is Quoting.STANDARD
+    pattern = r"\\\\" if is_standard else rf"^{text}\\\\{text}$"
+    readings = (
+        "one (--escapes all, or --escapes quoted for Spark), or two, as in standard CSV (--escapes none)"
+        if is_standard
+        else "one, as pandas writes it (--escapes all), or two, as Spark does (--escapes quoted)"
+    )
     for name, column in zip(table.column_names, table.columns, strict=True):
-        indexes = pc.indices_nonzero(pc.match_substring_regex(column.cast(pa.binary()), rf"^{text}\\\\{text}$"))
-        if len(indexes):
+        if len(indexes := pc.indices_nonzero(pc.match_substring_regex(column.cast(pa.binary()), pattern))):
             raise AmbiguousEscapeError(
-                f"it escapes quotes with a backslash, and the two backslashes in column {name!r} on line "
-                f"{line_numbers[indexes[0].as_py()]} are either one, as pandas writes it, or two, as Spark does: "
-                "exclude the column, or write the table with standard quoting, which doubles a quote, or as Parquet"
+                f"the two backslashes in column {name!r} on line {line_numbers[indexes[0].as_py()]} are either "
+                f"{readings}: state the option, or exclude the column"
             )
 
 

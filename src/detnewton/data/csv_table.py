@@ -1,7 +1,7 @@
 """A CSV file as a table of text, and the Arrow files that hold its row ranges."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from functools import cache, partial
 from typing import TYPE_CHECKING
@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import msgspec
 import pyarrow as pa
 
-from detnewton.cell_text import collect_evidence
+from detnewton.cell_text import collect_evidence, list_decimals, parse_number
 from detnewton.data.csv_header import LINE_COLUMN, EmptyRows, open_text, read_header
 from detnewton.data.file_context import TextFormat, scan_evidence
 from detnewton.data.hadoop_checksums import check_file_end
@@ -18,7 +18,7 @@ from detnewton.data.table_file import RowSpan, TableFile, TextSource, merge_batc
 from detnewton.formats.settings import CsvDialect
 
 if TYPE_CHECKING:
-    from detnewton.data.csv_quoting import Quoting
+    from detnewton.data.csv_quoting import FileQuoting
 
 _FORMAT_KEY = b"detnewton.text_format"
 
@@ -27,21 +27,28 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
     check_file_end(file)
     header = read_header(file, dialect)
-    columns = zip(header.names, zip(*header.sample_rows, strict=True), strict=False)
-    evidence = {name: collect_evidence(cells) for name, cells in columns}
-    content = msgspec.json.encode(TextFormat(header.delimiter, dialect.decimal or None, evidence), order="sorted")
+    columns = dict(zip(header.names, zip(*header.sample_rows, strict=True), strict=False))
+    evidence = {name: collect_evidence(cells) for name, cells in columns.items()}
+    # Between commas, a cell such as "3,17" is more likely a list, so only a column in numeric use counts.
+    comma_names = (name for name in columns if header.delimiter != "," and list_decimals(evidence[name]) == [","])
+    comma_name = next((name for name in comma_names if _has_only_numbers(columns[name], ",")), None)
+    text_format = TextFormat(header.delimiter, dialect.decimal or None, evidence, comma_name)
+    content = msgspec.json.encode(text_format, order="sorted")
     fields = [*((name, pa.string()) for name in header.names), (LINE_COLUMN, pa.int64())]
 
     lock = threading.Lock()
 
     @cache
-    def scan_quoting() -> "Quoting | None":
+    def scan_quoting() -> "FileQuoting":
+        from detnewton.data.csv_quoting import STATED_QUOTINGS, FileQuoting
         from detnewton.data.csv_rows import read_quoting
 
+        if dialect.escapes:
+            return FileQuoting(STATED_QUOTINGS[dialect.escapes])
         with open_text(file, dialect) as source:
             return read_quoting(source, header)
 
-    def get_quoting() -> "Quoting | None":
+    def get_quoting() -> "FileQuoting":
         with lock:
             return scan_quoting()
 
@@ -55,6 +62,15 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
             )
 
     return restore_text_table(TableFile(file.path, pa.schema(fields, {_FORMAT_KEY: content}), read_spans))
+
+
+def _has_only_numbers(cells: Iterable[str], decimal: str) -> bool:
+    try:
+        for cell in set(cells):
+            parse_number(cell, decimal)
+    except ValueError:
+        return False
+    return True
 
 
 def complete_evidence(table: pa.Table) -> pa.Table:

@@ -13,7 +13,7 @@ import pyarrow as pa
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.data import cells
 from detnewton.data.table_file import RowSpan, read_column_parts
-from detnewton.errors import InputError
+from detnewton.errors import CellError, InputError
 from detnewton.objective.encoder import CategoryEncoder, compute_feature
 from detnewton.objective.encoding import Encoding, Feature, InputColumn
 
@@ -34,7 +34,10 @@ def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryE
     offsets = []
     for name, part, stored in read_column_parts(span, [column.name]):
         values, indices = cells.factorize_categories(stored, name, part)
-        offsets.append(encoder.encode_cells(values)[indices])
+        try:
+            offsets.append(encoder.encode_cells(values, indices, stored))
+        except CellError as error:
+            raise InputError(f"row {part.first_row + error.row_index + 1}: {error}") from None
     return np.concatenate(offsets)
 
 

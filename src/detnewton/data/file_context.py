@@ -6,8 +6,16 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import msgspec
 import pyarrow as pa
 
-from detnewton.cell_text import EVIDENCE_PATTERNS, choose_decimal, fold_name, list_decimals
-from detnewton.formats.conventions import Convention, ConventionKind
+from detnewton.cell_text import (
+    EVIDENCE_PATTERNS,
+    choose_decimal,
+    describe_unproven_point,
+    fold_name,
+    is_point_assumed,
+    list_decimals,
+)
+from detnewton.errors import InputError
+from detnewton.formats.conventions import Convention, ConventionKind, check_conventions
 
 TEXT_TYPES = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
 
@@ -24,6 +32,8 @@ class TextFormat(msgspec.Struct, frozen=True):
     """The separator that the user has stated."""
     evidence: dict[str, Evidence] = {}
     """`cell_text.collect_evidence` of each column's first cells, or of all."""
+    decimal_comma_column: str | None = None
+    """One that shows the file's writer to use decimal commas, whether or not it is read."""
 
 
 def _extend_evidence(evidence: Evidence, column: pa.ChunkedArray, skipped_suffixes: Iterable[str] = ()) -> Evidence:
@@ -84,12 +94,14 @@ class FileContext:
 
     def find_decimal(self, name: str, column: pa.ChunkedArray) -> str | None:
         """Return the decimal separator for `column`, a span's strings, or None if each cell must show its own."""
-        if stated := self.text_format.decimal:
-            if stated == ",":
-                self.add_convention(ConventionKind.DECIMAL, name, stated)
-            return stated
         name, delimiter = self._resolve_name(name), self.text_format.delimiter
         sampled = self.text_format.evidence.get(name, frozenset())
+        if stated := self.text_format.decimal:
+            if stated == "." and list_decimals(sampled) != [","]:
+                return stated
+            self.add_convention(ConventionKind.DECIMAL, name, ",")
+            # A stated point settles a file with both separators, so it does not apply to a column of decimal commas.
+            return stated if stated == "," else None
         evidence = _extend_evidence(sampled, column, ["three digits"])
         is_decided = list_decimals(sampled) == [decimal := choose_decimal(sampled, delimiter)]
         if not (evidence <= _UNAMBIGUOUS_EVIDENCE or (is_decided and evidence == sampled)):
@@ -97,8 +109,14 @@ class FileContext:
         # Cells that contradict the first ones are refused, because they are not numbers with this separator.
         if not (is_decided and len(list_decimals(evidence)) > 1):
             decimal = choose_decimal(evidence, delimiter)
-        if decimal == "," or (decimal and "ambiguous." in evidence and not list_decimals(evidence)):
-            self.add_convention(ConventionKind.DECIMAL, name, decimal)
+        if decimal == "," or (decimal and is_point_assumed(evidence)):
+            if decimal == "." and (comma_name := self.text_format.decimal_comma_column) is not None:
+                raise InputError(describe_unproven_point(comma_name, name))
+            if (
+                convention := Convention(ConventionKind.DECIMAL, fold_name(name), str(decimal))
+            ) not in self.conventions:
+                self.conventions.add(convention)
+                check_conventions(self.conventions.copy())
         return decimal
 
     def _scan_evidence(self) -> dict[str, Evidence]:

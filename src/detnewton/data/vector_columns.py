@@ -10,10 +10,10 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from detnewton.data.rounded_integers import find_element_bounds, find_long_decimals, has_long_decimals
+from detnewton.data.rounded_integers import find_element_bounds
 from detnewton.data.table_file import RowSpan, TableFile
-from detnewton.errors import InputError
-from detnewton.vectors import InvalidVectorError, VectorColumn
+from detnewton.errors import CellError, InputError
+from detnewton.vectors import VectorColumn
 
 _MIN_BATCH_ROW_COUNT = 2048
 _BATCH_CELL_COUNT = 2**20
@@ -32,11 +32,7 @@ def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
             fields.append(field)
 
     def get_element_bounds(reader: _ElementReader, name: str) -> list[Decimal]:
-        """A long decimal is within the bounds, and shows that elements with small bounds may be rounded too."""
-        bounds = reader.element_bounds.get(name := expanded.resolve_name(name), [])
-        if name in elements and has_long_decimals(vector_types[elements[name][0]]):
-            return bounds + reader.list_long_decimals(*elements[name])
-        return bounds
+        return reader.element_bounds.get(expanded.resolve_name(name), [])
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         stored_names = dict.fromkeys(elements[name][0] if name in elements else name for name in names)
@@ -67,21 +63,6 @@ class _ElementReader:
         self._vectors: dict[str, tuple[int, list[VectorColumn]]] = {}
         """The number of skipped rows, and the batches that follow them."""
         self.element_bounds: dict[str, list[Decimal]] = defaultdict(list)
-        self._long_decimals: dict[str, dict[int, Decimal]] = {}
-
-    def list_long_decimals(self, name: str, index: int) -> list[Decimal]:
-        """Return one of `find_long_decimals`, if any. The vectors are read again, because few elements need this."""
-        with self._locks[name]:
-            if name not in self._long_decimals:
-                decimals: dict[int, Decimal] = {}
-                first_row = self._span.first_row
-                for array in self._read_arrays(name):
-                    retained = array[max(self._rows.start - first_row, 0) : self._rows.stop - first_row]
-                    decimals.update(find_long_decimals(retained, self._lengths[name]))
-                    if (first_row := first_row + len(array)) >= self._rows.stop:
-                        break
-                self._long_decimals[name] = decimals
-            return [self._long_decimals[name][index]] if index in self._long_decimals[name] else []
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored_columns = self._span.read_columns([name for name in names if name not in self._elements])
@@ -120,7 +101,7 @@ class _ElementReader:
                     batches.append(VectorColumn(pa.chunked_array([array]), length))
                     for index, bounds in find_element_bounds(array, length):
                         self.element_bounds[f"{name}[{index}]"] += bounds
-            except InvalidVectorError as error:
+            except CellError as error:
                 raise InputError(f"column {name!r}, row {first_row + error.row_index + 1}: {error}") from None
             if (first_row := first_row + len(array)) >= self._rows.stop:
                 return skipped_count, batches

@@ -11,13 +11,13 @@ from detnewton.data.roles import RoleReader
 from detnewton.data.tables import is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.export.predictions import (
-    collect_model_conventions,
     compute_span_margins,
     create_executor,
     find_input_files,
     open_input,
     read_consistent_spans,
 )
+from detnewton.formats.conventions import Convention
 from detnewton.formats.metrics import compute_metrics
 from detnewton.formats.reports import Evaluation
 from detnewton.formats.settings import CsvDialect, DataSettings
@@ -31,7 +31,7 @@ def has_column(input_path: str, dialect: CsvDialect, name: str) -> bool:
     for file in find_input_files(input_path):
         with translate_read_errors(f"file {file.path}"):
             table = open_table(file, dialect, input_names=[name])
-            if fold_name(name) in map(fold_name, table.schema.names) and not is_empty_file(file):
+            if fold_name(name) in map(fold_name, table.schema.names) and any(table.read_spans([])):
                 return True
     return False
 
@@ -41,7 +41,7 @@ def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Eva
     if settings.offset is not None:
         model = msgspec.structs.replace(model, offset_column=None)
     role_columns, sums, histogram = get_role_columns(settings), np.zeros(3), MarginHistogram()
-    roles, conventions = RoleReader(settings), collect_model_conventions(model)
+    roles, conventions = RoleReader(settings), set[Convention]()
     with create_executor() as executor:
         for file in find_input_files(input_path):
             with translate_read_errors(f"file {file.path}"):
@@ -52,7 +52,7 @@ def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Eva
                     if is_empty_file(file):
                         continue
                     raise
-                for span in read_consistent_spans(file, table, input_columns + role_columns, conventions):
+                for span in read_consistent_spans(model, file, table, input_columns + role_columns, conventions):
                     labels, weights, offsets = roles.read_columns(span)
                     margins = compute_span_margins(model, span, executor) + offsets
                     sums += compute_sums(margins, labels, weights)

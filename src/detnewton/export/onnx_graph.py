@@ -6,8 +6,6 @@ the whole margin when a column's mean is large compared with its deviation. Only
 
 import json
 import math
-from collections import defaultdict
-from functools import partial, reduce
 from typing import Any
 
 import numpy as np
@@ -18,19 +16,16 @@ from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
 from onnx.reference.op_run import OpRun
 
-from detnewton.export.spelling_patterns import build_spelling_patterns, build_variant_patterns
-from detnewton.export.spellings import build_lookup_table
-from detnewton.export.variants import Variants, build_variants
+from detnewton.export.lookup_table import build_lookup_table, build_unlisted_pattern
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
+from detnewton.objective.categories import PADDING_CHARACTERS
 from detnewton.terms import CategoryTerm, NumericTerm
 
 _OPSET_VERSION = 13
 _REGEX_OPSET_VERSION = 20
 _ML_DOMAIN = "ai.onnx.ml"
 _ML_OPSET_VERSION = 2
-_MAX_PATTERN_LENGTH = 4000
-"""With a much longer pattern, RE2 lacks the memory for its DFA, and logs an error for every cell."""
 
 
 class RegexFullMatch(OpRun):
@@ -40,6 +35,15 @@ class RegexFullMatch(OpRun):
 
     def _run(self, cells: np.ndarray, pattern: str) -> tuple[np.ndarray]:
         return (np.array(pc.match_substring_regex(pa.array(cells.tolist(), pa.string()), f"^(?:{pattern})$"), bool),)
+
+
+class StringSplit(OpRun):
+    """As ONNX Runtime runs it with `maxsplit` 0. In a runtime that keeps trailing spaces, such a cell scores NaN."""
+
+    op_domain = ""
+
+    def _run(self, cells: np.ndarray, **_attributes: Any) -> tuple[np.ndarray, np.ndarray]:
+        return np.array([[cell.strip(" ")] for cell in cells.tolist()], object), np.ones(len(cells), np.int64)
 
 
 class _GraphBuilder:
@@ -69,9 +73,20 @@ def _add_numeric_terms(builder: _GraphBuilder, numeric_terms: list[NumericTerm])
     return builder.add_node("ReduceSum", terms, builder.add_constant([1], np.int64), keepdims=0)
 
 
+def _add_space_removal(builder: _GraphBuilder, cells: str) -> str:
+    """Return `cells` without leading and trailing spaces. One more cell gives the parts a column if all are blank."""
+    extended = builder.add_node("Concat", cells, builder.add_constant(["0"], object), axis=0)
+    parts = builder.add_node("StringSplit", extended, maxsplit=0)
+    builder.nodes[-1].output.append(f"{parts}_counts")
+    trimmed = builder.add_node("Gather", parts, builder.add_constant(0, np.int64), axis=1)
+    return builder.add_node("Slice", trimmed, *(builder.add_constant([bound], np.int64) for bound in (0, -1)))
+
+
 def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -> str:
     table = build_lookup_table(term) or {"": term.other_coefficient}  # LabelEncoder needs a key.
     cells = builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1)
+    if term.encoder.matches_values:
+        cells = _add_space_removal(builder, cells)
     indices = builder.add_node(
         "LabelEncoder",
         cells,
@@ -81,38 +96,13 @@ def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -
         default_int64=len(table),
     )
     margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
-    if not (patterns := build_spelling_patterns(term, _MAX_PATTERN_LENGTH)):
+    if not term.encoder.matches_values:
         return margins
+    padding = "".join(rf"\x{{{ord(character):x}}}" for character in PADDING_CHARACTERS)
+    pattern = f"{build_unlisted_pattern(term)}|(?s:[{padding}].*|.*[{padding}])"
     is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
-    is_variant = builder.add_node("And", is_unlisted, _add_match(builder, cells, patterns))
-    rows = builder.add_node("Reshape", builder.add_node("NonZero", is_variant), builder.add_constant([-1], np.int64))
-    updates = _add_variant_lookup(builder, builder.add_node("Gather", cells, rows), build_variants(term, table))
-    return builder.add_node("ScatterElements", margins, rows, updates)
-
-
-def _add_match(builder: _GraphBuilder, cells: str, patterns: list[str]) -> str:
-    matches = [builder.add_node("RegexFullMatch", cells, pattern=pattern) for pattern in patterns]
-    return reduce(partial(builder.add_node, "Or"), matches)
-
-
-def _add_variant_lookup(builder: _GraphBuilder, cells: str, variants: Variants) -> str:
-    """Return the coefficient of each cell, or NaN if it matches no key.
-
-    No operator edits a string, and a match is only a boolean. So a key's index, from 1, is the sum of its two digits
-    in base sqrt(key count), and each value of a digit has a pattern of all keys with that value.
-    """
-    table = variants.texts | variants.numbers
-    base, groups = math.isqrt(len(table)) + 1, defaultdict(list)
-    for index, key in enumerate(table, 1):
-        for summand in filter(None, (index % base, index - index % base)):
-            groups[summand].append(key)
-    zero = builder.add_constant(0, np.int64)
-    indices = builder.add_node("Expand", zero, builder.add_node("Shape", cells))
-    for summand, keys in groups.items():
-        is_match = _add_match(builder, cells, build_variant_patterns(keys, variants.numbers, _MAX_PATTERN_LENGTH))
-        summands = builder.add_node("Where", is_match, builder.add_constant(summand, np.int64), zero)
-        indices = builder.add_node("Add", indices, summands)
-    return builder.add_node("Gather", builder.add_constant([np.nan, *table.values()]), indices)
+    is_undecided = builder.add_node("And", is_unlisted, builder.add_node("RegexFullMatch", cells, pattern=pattern))
+    return builder.add_node("Where", is_undecided, builder.add_constant(math.nan), margins)
 
 
 def _build_graph(model: Model) -> onnx.ModelProto:

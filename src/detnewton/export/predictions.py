@@ -20,7 +20,7 @@ import pyarrow.parquet as pq
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
-from detnewton.data.columns import check_columns
+from detnewton.data.columns import check_categorical_elements, check_columns
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_path_errors, translate_read_errors
@@ -28,7 +28,7 @@ from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
-from detnewton.formats.conventions import Convention, ConventionKind, check_conventions
+from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
 from detnewton.model import Model
 from detnewton.scoring import check_vector_length, compute_probabilities
@@ -86,15 +86,12 @@ def open_input(
     for name, length in table.vector_lengths.items():
         check_vector_length(name, length, lengths)
     check_columns(table, numeric_names, categorical_names, parses_text=True)
+    check_categorical_elements(table, (term.name for term in model.scorer.category_terms if term.column.category_type))
     return table, names
 
 
-def collect_model_conventions(model: Model) -> set[Convention]:
-    return {Convention(ConventionKind.DECIMAL, name, ",") for name in model.scorer.decimal_comma_columns}
-
-
 def read_consistent_spans(
-    file: DataFile, table: TableFile, names: list[str], conventions: set[Convention]
+    model: Model, file: DataFile, table: TableFile, names: list[str], conventions: set[Convention]
 ) -> Iterator[RowSpan]:
     """Once a span is processed, add its conventions to those of earlier files. Raise `InputError` if they conflict.
 
@@ -104,6 +101,9 @@ def read_consistent_spans(
         yield span
         conventions |= span.get_context().conventions
         check_conventions(conventions)
+        for name in model.scorer.decimal_comma_columns:
+            if (point := Convention(ConventionKind.DECIMAL, name, ".")) in conventions:
+                raise InputError(describe_contradiction(point, ","))
     # A new hard link or mode updates the change time too.
     msgspec.structs.replace(file, change_time_ns=0).check_unchanged()
 
@@ -166,7 +166,7 @@ def _score_files(
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
     schema = file_schema = None
-    conventions = collect_model_conventions(model)
+    conventions: set[Convention] = set()
     can_score_empty_row = all(term.allows_missing for term in model.scorer.numeric_terms)
     empty_rows = EmptyRows.KEEP if can_score_empty_row else EmptyRows.OMIT_TRAILING
     for file in files:
@@ -179,7 +179,7 @@ def _score_files(
                 if (file_schema is not None or file is not files[-1]) and is_empty_file(file):
                     continue
                 raise
-            for span in read_consistent_spans(file, table, input_columns + keep_columns, conventions):
+            for span in read_consistent_spans(model, file, table, input_columns + keep_columns, conventions):
                 if schema is None:
                     schema = file_schema
                     yield pa.Table.from_batches([], schema)

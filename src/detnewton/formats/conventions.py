@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from detnewton.cell_text import DECIMAL_ADVICE, describe_unproven_point
 from detnewton.errors import InputError
 
 VARYING_INTEGERS = "varying"
@@ -38,7 +39,7 @@ def is_rounded_range(smallest: float, largest: float) -> bool:
 def find_contradictions(row_counts: Mapping[Convention, int]) -> dict[Convention, str]:
     """Return the conventions that are invalid beside the others, each with the cause.
 
-    A decimal comma prevails over an assumed point. Otherwise the value with the most rows prevails.
+    A decimal comma prevails over an assumed point in any column. Otherwise the value with the most rows prevails.
     """
 
     def rank_convention(item: Convention) -> tuple[bool, int, str]:
@@ -50,7 +51,12 @@ def find_contradictions(row_counts: Mapping[Convention, int]) -> dict[Convention
         for item in row_counts
         if item.kind is not ConventionKind.ROUNDED_INTEGERS
     )
-    return {item: describe_contradiction(item, expected.value) for item, expected in pairs if item != expected}
+    causes = {item: describe_contradiction(item, expected.value) for item, expected in pairs if item != expected}
+    decimals = [item for item in row_counts if item.kind is ConventionKind.DECIMAL]
+    if comma_names := [item.column for item in decimals if item.value == ","]:
+        points = (item for item in decimals if item.value == ".")
+        return {item: describe_unproven_point(min(comma_names), item.column) for item in points} | causes
+    return causes
 
 
 def check_conventions(conventions: Iterable[Convention]) -> None:
@@ -66,7 +72,7 @@ def describe_contradiction(convention: Convention, expected_value: str) -> str:
         case ConventionKind.DECIMAL:
             cause = (
                 "a decimal comma in one file or in training, and in another file only points that may be decimal or "
-                "thousands separators; state --decimal . or --decimal ,"
+                f"thousands separators; {DECIMAL_ADVICE}"
             )
         case ConventionKind.VECTOR_LENGTH:
             cause = f"vectors of {convention.value} elements, but other files have {expected_value}"

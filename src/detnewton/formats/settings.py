@@ -41,6 +41,8 @@ class CsvDialect(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The other character then separates thousands. By default each column's own cells decide."""
     encoding: str | UnsetType = UNSET
     """Of a file without a byte order mark; UTF-8 by default."""
+    escapes: Literal["none", "quoted", "all"] | UnsetType = UNSET
+    """The fields in which a backslash is an escape character. By default the file must show it."""
 
     def __post_init__(self) -> None:
         if self.delimiter is not UNSET and not _DELIMITER.fullmatch(self.delimiter):

@@ -1,167 +1,115 @@
 """The conversion of raw cells to features, for training and for scoring alike."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from decimal import Decimal
 from functools import lru_cache
-from itertools import product
+from itertools import repeat
 from typing import Any
 
 import numpy as np
 
-from detnewton.cell_text import MISSING_CATEGORY, normalize_category, parse_category_value
-from detnewton.errors import InputError
-from detnewton.objective.encoding import Feature, FeatureKind, InputColumn
-from detnewton.objective.float32_integers import round_to_float32
-from detnewton.objective.inexact_types import InexactType, find_alias
+from detnewton.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY
+from detnewton.errors import CellError, InputError
+from detnewton.objective.categories import CAST_ADVICE, InexactCategoryError, canonicalize_category, format_cell
+from detnewton.objective.encoding import CategoryType, Feature, FeatureKind, InputColumn
+from detnewton.objective.untyped_categories import UntypedMatcher
 
-_WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0")
-"""How pandas writes the integers of a column that has nulls."""
-_CATEGORIES_BY_SPELLING = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false", "-0.0": "0"}
-_MAX_FLOAT32 = float(np.finfo(np.float32).max)
-_MAX_EXACT_INTEGER = 2**53
 _CACHED_CELL_COUNT = 2**13
 _MAX_CACHED_TEXT_LENGTH = 256
+_NARROW_FLOAT_TYPES = {"float16": np.float16, "halffloat": np.float16, "float32": np.float32, "float": np.float32}
+"""By the lower-case name in NumPy, pandas, Polars or Arrow."""
+_NUMBER = re.compile(r"[+-]?(?:[0-9]+[.,]?|[0-9]*[.,][0-9]+)(?:[eE][+-]?[0-9]{1,3})?")
+_PANDAS_NULL_CATEGORIES = "NA", "None"
+"""`pandas.read_csv` reads them as missing cells."""
 
 
-def convert_to_category(value: Any) -> str:
-    """Return the spelling of a cell, which is the same as that of the cell's text in a CSV file.
+class _TypedMatcher:
+    """Matches a cell to the category with its identity."""
 
-    Raise `TypeError` unless `value` is text, a number, a boolean or missing.
-    """
-    value = value.item() if isinstance(value, np.generic) else value
-    match value:
-        case str():
-            is_integer = value.endswith(".0") and _WIDENED_INTEGER.fullmatch(value)
-            return value[:-2] if is_integer else _CATEGORIES_BY_SPELLING.get(value, value)
-        case bytes():
-            return convert_to_category(value.decode(errors="backslashreplace"))
-        case int():
-            return convert_to_category(str(value))
-        case float() | Decimal() if value != value:
-            return MISSING_CATEGORY
-        case float():
-            is_float32 = abs(value) <= _MAX_FLOAT32 and float(np.float32(value)) == value
-            return str(int(value)) if value.is_integer() else str(np.float32(value) if is_float32 else value)
-        case Decimal():
-            return str(int(value)) if value.is_finite() and value == int(value) else str(value)
-    if value is None or type(value).__name__ == "NAType":  # Scoring does not import pandas.
-        return MISSING_CATEGORY
-    raise TypeError(f"expected text, a number or a boolean, got type {type(value).__name__}")
+    def __init__(self, column: InputColumn, category_type: CategoryType) -> None:
+        self._name, self._category_type = column.name, category_type
+        identities = [self._identify_cell(category) for category in column.categories or ()]
+        self.other_offset = len(identities)
+        self._offsets = {identity: offset for offset, identity in enumerate(identities)}
+        null_offsets = (self._offsets[text] for text in _PANDAS_NULL_CATEGORIES if text in self._offsets)
+        missing_offset = self.other_offset + 1 if column.has_indicator else next(null_offsets, self.other_offset)
+        self._offsets[MISSING_CATEGORY] = missing_offset
+        self._identities_by_number: dict[Decimal, set[str]] = defaultdict(set)
+        for identity in filter(_NUMBER.fullmatch, identities):
+            self._identities_by_number[Decimal(identity.replace(",", "."))].add(identity)
+        self._boolean_words = [identity for identity in identities if identity.lower() in BOOLEAN_WORDS]
 
+    def _identify_cell(self, cell: Any) -> str:
+        try:
+            return canonicalize_category(format_cell(cell), self._category_type)
+        except InexactCategoryError as error:
+            raise InputError(f"column {self._name!r} is categorical, but {error}: {CAST_ADVICE}") from None
 
-def find_category_value(category: str) -> int | float | str | None:
-    """Return `parse_category_value`, with a float32 that was written as float64 rounded to its own digits."""
-    value = parse_category_value(category)
-    return float(convert_to_category(value)) if isinstance(value, float) else value
+    def find_offset(self, cell: Any) -> int:
+        identity = self._identify_cell(cell)
+        if identity != MISSING_CATEGORY and not isinstance(cell, str | bytes):
+            self._check_unambiguous(cell, identity)
+        return self._offsets.get(identity, self.other_offset)
+
+    def _check_unambiguous(self, cell: Any, identity: str) -> None:
+        """Refuse a number or a boolean that a parser may have produced from the text of another category."""
+        is_boolean = isinstance(cell, bool | np.bool_)
+        numbers = self._identities_by_number.get(Decimal(int(cell) if is_boolean else identity), set())
+        words = (word for word in self._boolean_words if is_boolean and BOOLEAN_WORDS[word.lower()] == cell)
+        if others := numbers.union(words) - {identity}:
+            raise InputError(
+                f"column {self._name!r} has the {type(cell).__name__} {cell}, which may stand for its "
+                f"{self._category_type} category {min(others)!r}: cast the column to {self._category_type}, "
+                "spelled as in training"
+            )
 
 
 class CategoryEncoder:
-    """Finds the `Feature.offset` of the one feature that a cell sets.
-
-    A cell belongs to the category with its normalized spelling, else to one with its value, else to `other`.
-    A spelling of the training data such as 1.2345679e+08 is a float32, so it has both of that number's values.
-    Without `matches_values`, only the exact spelling counts.
-    """
+    """Finds the `Feature.offset` of the one feature that a cell sets. A refused cell raises `InputError`."""
 
     def __init__(self, column: InputColumn, matches_values: bool, is_training: bool = False) -> None:
-        """If `is_training`, the profile has seen each float, so none is refused as another form of a category."""
-        self._name = column.name
+        """`matches_values` and `is_training` apply only to a column without a `category_type`."""
+        self.matcher = (
+            _TypedMatcher(column, column.category_type)
+            if column.category_type
+            else UntypedMatcher(column, matches_values, is_training)
+        )
         self.matches_values = matches_values
-        categories = [normalize_category(item) if matches_values else item for item in column.categories or ()]
-        self.other_offset = len(categories)
-        self._offsets = {MISSING_CATEGORY: self.other_offset + 1} if column.has_indicator else {}
-        self._offsets |= {category: offset for offset, category in enumerate(categories)}
-        # Of several categories with one value, such as 007 and 7, the shortest stands for it.
-        longest_first = sorted(self._offsets, key=len, reverse=True) if matches_values else []
-        self._offsets_by_value = {find_category_value(item): self._offsets[item] for item in longest_first}
-        integers = (value for value in self._offsets_by_value if isinstance(value, int))
-        self._rounded_integers = {float(value) for value in integers if float(value) != value}
-        self.float32_spellings: list[str] = []
-        """Matched by value, like the categories."""
-        self.float32_texts: list[str] = []
-        """Matched only in this notation, because the same value may be an unseen integer."""
-        self.value_aliases: list[str] = []
-        """The results of `find_alias` that are matched by value."""
-        self.text_aliases: list[str] = []
-        """Those that are matched like `float32_texts`."""
-        self._ambiguous_floats: dict[object, object] = {}
-        """The category that may be the text of each float32."""
-        if matches_values:
-            self._link_float32_values([*categories, *map(normalize_category, column.aliases)])
-            self._add_float32_texts()
-            self._link_inexact_aliases(column.aliases)
-        if is_training:
-            self._ambiguous_floats.clear()
-        self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
-
-    def _link_float32_values(self, spellings: list[str]) -> None:
-        for spelling in spellings:
-            if (single := round_to_float32(find_category_value(spelling))) and single.text == spelling:
-                values = single.list_values()
-                if offsets := [self._offsets_by_value[value] for value in values if value in self._offsets_by_value]:
-                    for value in values:
-                        self._offsets_by_value.setdefault(value, offsets[0])
-                    self.float32_spellings += single.list_spellings()
-
-    def _add_float32_texts(self) -> None:
-        """Handle the categories for which training left no evidence of a float32 column."""
-        may_be_float32 = True
-        for value, offset in self._offsets_by_value.items():
-            if not (single := round_to_float32(value)):
-                may_be_float32 &= not isinstance(value, str)
-            elif value not in single.list_values():
-                may_be_float32 = False
-            elif single.value not in self._offsets_by_value:
-                self._ambiguous_floats[single.value] = value
-            elif float(single.text) not in self._offsets_by_value:
-                self._offsets[single.text] = offset
-                self.float32_texts.append(single.text)
-        if not may_be_float32:
-            self._ambiguous_floats.clear()
-
-    def _link_inexact_aliases(self, aliases: Iterable[str]) -> None:
-        """Only `find_alias` gives a model an alias whose value no category has, so other models are unaffected."""
-        values = {alias: find_category_value(normalize_category(alias)) for alias in aliases}
-        unmatched = {alias for alias, value in values.items() if value not in self._offsets_by_value}
-        offsets = list(self._offsets_by_value.items()) if unmatched else []
-        for inexact_type, (value, offset) in product(InexactType, offsets):
-            if (alias := find_alias(value, inexact_type)) in unmatched:
-                unmatched.remove(alias)
-                if "e+" in alias:
-                    self._offsets[alias] = offset
-                    self.text_aliases.append(alias)
-                else:
-                    self._offsets_by_value[values[alias]] = offset
-                    self.value_aliases.append(alias)
+        self.other_offset = self.matcher.other_offset
+        self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self.matcher.find_offset)
 
     def find_offset(self, cell: Any) -> int:
-        if type(cell) in (str, bytes) and len(cell) > _MAX_CACHED_TEXT_LENGTH:
-            return self._find_offset(cell)
-        # The cache compares keys by value, but the decimals 1.1 and 1.10 may be two categories.
-        return self._find_cached_offset(convert_to_category(cell) if type(cell) is Decimal else cell)
+        # The cache compares keys by value, but the decimals 1.1 and 1.10 have different spellings.
+        if type(cell) is Decimal or (type(cell) in (str, bytes) and len(cell) > _MAX_CACHED_TEXT_LENGTH):
+            return self.matcher.find_offset(cell)
+        return self._find_cached_offset(cell)
 
-    def encode_cells(self, cells: Iterable[Any]) -> np.ndarray:
-        return np.fromiter(map(self.find_offset, cells), np.int32)
+    def encode_cells(self, cells: Iterable[Any], indices: np.ndarray | None = None, column: Any = None) -> np.ndarray:
+        """Return the offset of each row, or raise `CellError`.
 
-    def _find_offset(self, cell: Any) -> int:
-        category = convert_to_category(cell)
-        if not self.matches_values:
-            return self._offsets.get(category, self.other_offset)
-        category = normalize_category(category)
-        value = find_category_value(category)
-        is_float = isinstance(cell, float | np.floating) or isinstance(value, float)
-        if is_float and value in self._rounded_integers:
-            raise InputError(
-                f"column {self._name!r} has the floating-point value {value:.17g}, but its categories are integers "
-                f"above {_MAX_EXACT_INTEGER}, which that type rounds: store the column as integers or text"
-            )
-        if isinstance(cell, float | np.floating) and value in self._ambiguous_floats:
-            raise InputError(
-                f"column {self._name!r} has the floating-point value {value:.17g}, which is either unseen or the "
-                f"float32 form of its category {self._ambiguous_floats[value]}: store the column as in training"
-            )
-        return self._offsets.get(category, self._offsets_by_value.get(value, self.other_offset))
+        `cells` are the Python values of the array `column`, and `indices` are those of its rows among them.
+        """
+        row_counts = repeat(1) if indices is None else np.bincount(indices).tolist()
+        offsets: list[int] = []
+        for cell, row_count in zip(restore_float_type(cells, column), row_counts, strict=False):
+            try:
+                offsets.append(self.find_offset(cell) if row_count else self.other_offset)
+            except InputError as error:
+                row_index = len(offsets) if indices is None else int((indices == len(offsets)).argmax())
+                raise CellError(row_index, str(error)) from None
+        return np.array(offsets, np.int32)[slice(None) if indices is None else indices]
+
+
+def restore_float_type(cells: Iterable[Any], column: Any) -> Iterable[Any]:
+    """Give the Python floats among `cells` the type that they had in `column`, which determines their exact range."""
+    data_type = getattr(column, "dtype" if hasattr(column, "dtype") else "type", None)
+    data_type = data_type.categories.dtype if data_type is not None and str(data_type) == "category" else data_type
+    data_type = getattr(data_type, "pyarrow_dtype", data_type)
+    if float_type := _NARROW_FLOAT_TYPES.get(str(getattr(data_type, "value_type", data_type)).lower()):
+        return (float_type(cell) if type(cell) is float else cell for cell in cells)
+    return cells
 
 
 def compute_feature(feature: Feature, values: np.ndarray) -> np.ndarray:

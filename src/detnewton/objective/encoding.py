@@ -20,6 +20,14 @@ class FeatureKind(enum.Enum):
     MISSING = enum.auto()
 
 
+class CategoryType(enum.StrEnum):
+    """Decides which cells are one category; see `objective.categories`."""
+
+    TEXT = enum.auto()
+    INTEGER = enum.auto()
+    BOOLEAN = enum.auto()
+
+
 class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     categories: tuple[str, ...] | None = None
@@ -27,7 +35,9 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     has_indicator: bool = False
     """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
     aliases: tuple[str, ...] = ()
-    """Other spellings of the categories: those that training met, each `Float32Integer.text` and each `find_alias`."""
+    """Other spellings of the categories, in a column without a `category_type`."""
+    category_type: CategoryType | None = None
+    """None for a numeric column, and before format version 4."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name
@@ -53,7 +63,7 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     allows_missing: bool = False
     """A numeric cell may be missing. It is then 0 if its column has an indicator; else see `Model.fill_values`."""
     matches_values: bool = False
-    """See `CategoryEncoder`. False in the models of release 0.2.0, which were trained on exact spellings."""
+    """See `UntypedMatcher`. False in the models of release 0.2.0, which were trained on exact spellings."""
 
     def list_features(self) -> list[Feature]:
         return [feature for column in self.columns for feature in column.list_features()]
