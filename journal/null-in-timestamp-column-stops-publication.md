@@ -1,4 +1,4 @@
-# A few nulls in a timestamp column remove its slope (open)
+# A few nulls in a timestamp column remove its slope
 
 **Found by** a model that wrote none of the code, testing hourly retrains with `--missing indicator`. Once 50 of 100,000 Unix times
 were null, the column's slope fell from 0.35 to 0.0001 a day, and the gate rejected 10 of 12 hours as 4% worse. If the nulls are
@@ -33,3 +33,5 @@ value of `missing`.
 the slopes and losses of the mean fill to three digits.
 
 **Test.** `tests/encoding/test_distant_fill_value.py` has the expected failure and the remedy.
+
+**Closed** by [column origins](column-origins.md).

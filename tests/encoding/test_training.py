@@ -7,6 +7,7 @@ import shlex
 import numpy as np
 import pandas as pd
 import pytest
+from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton import Model
@@ -40,8 +41,13 @@ def write_frames(directory, frames):
 
 
 def compute_encoded_gap(model, frames, directory):
-    """Encode `frames` with pandas, from the model's feature names alone."""
+    """Encode `frames` with pandas, from the model's feature names and origins alone."""
     frame, features = pd.concat(frames, ignore_index=True), {}
+    origins = {column.name: column.origin for column in model.encoding.columns if column.origin}
+    coefficients = dict(zip(model.feature_names, model.coefficients, strict=True))
+    for column, origin in origins.items():
+        coefficients[f"{column}=missing"] -= coefficients[column] * origin
+    model = replace(model, coefficients=list(coefficients.values()))
     for name in model.feature_names:
         column, _, suffix = name.partition("=")
         if suffix == "other":
@@ -49,7 +55,7 @@ def compute_encoded_gap(model, frames, directory):
         elif suffix.startswith('"'):
             features[name] = frame[column].astype(str) == json.loads(suffix)
         else:
-            features[name] = frame[column].isna() if suffix else frame[column].fillna(0)
+            features[name] = frame[column].isna() if suffix else frame[column].fillna(origins.get(column, 0))
     pd.DataFrame(features).assign(label=frame["label"]).to_parquet(directory / "encoded.parquet")
     return compute_model_gap(model, [directory / "encoded.parquet"])
 

@@ -49,8 +49,8 @@ class ColumnPlan:
     indexes: dict[str, int]
     """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
-    indicator_names: set[str]
-    """The features that are 1 where their column is absent."""
+    absent_values: dict[str, float]
+    """The value of each encoded feature where its column is absent."""
     allows_missing: bool
     flat_names: list[str | None]
     """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
@@ -95,8 +95,8 @@ class Segment:
         with translate_read_errors(self.context):
             arrays = cells.read_values(self.span, [name for name in names if name in self.plan.indexes])
             for name in names:
-                fill_value = name in self.plan.indicator_names
-                values = next(arrays) if name in self.plan.indexes else np.full(len(self.rows), fill_value, np.float32)
+                fill_value = self.plan.absent_values.get(name, 0.0)
+                values = next(arrays) if name in self.plan.indexes else np.full(len(self.rows), fill_value)
                 if is_checked:
                     cells.check_finite(values, name, self.span)
                 yield values

@@ -450,6 +450,9 @@ def _plan_columns(
         row_byte_count=count_row_bytes(len(feature_names) + len(wide_names)),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
-        indicator_names={feature.name for feature in encoded_features if feature.kind is FeatureKind.MISSING},
+        absent_values={
+            feature.name: 1.0 if feature.kind is FeatureKind.MISSING else feature.column.origin or 0.0
+            for feature in encoded_features
+        },
         allows_missing=settings.missing is not None,
     )

@@ -170,4 +170,8 @@ def compute_feature(feature: Feature, values: np.ndarray) -> np.ndarray:
         return np.asarray(values == feature.offset, np.float32)
     if feature.kind is FeatureKind.MISSING:
         return np.asarray(np.isnan(values), np.float32)
-    return np.where(np.isnan(values), 0, values) if feature.column.has_indicator else values
+    if not feature.column.has_indicator:
+        return values
+    origin = feature.column.origin or 0.0
+    # NumPy would round a Python float to the type of `values`, but the origin may be a cell of a float64 file.
+    return np.where(np.isnan(values), origin if float(np.float32(origin)) == origin else np.float64(origin), values)

@@ -28,6 +28,8 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
     aliases: tuple[str, ...] = ()
     """Other spellings of the categories: those that training met, each `Float32Integer.text` and each `find_alias`."""
+    origin: float | None = None
+    """What replaces a missing number in training. None stands for 0. Scoring does not use it."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name

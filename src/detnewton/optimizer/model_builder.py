@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from detnewton.model import Model
+from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.update import Update
 
 
@@ -15,9 +16,10 @@ def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any
     state, settings = update.state, update.state.settings
     indices_by_name = {name: index for index, name in enumerate(state.feature_names)}
     order = [indices_by_name[name] for name in feature_names]
+    origin_terms = compute_origin_terms(update.coefficients, state.feature_names, data_fields.get("encoding"))
     model = Model(
         feature_names=list(feature_names),
-        coefficients=update.coefficients[order].tolist(),
+        coefficients=(update.coefficients + origin_terms)[order].tolist(),
         intercept=update.intercept,
         l2=settings.l2,
         converged=update.gap_bound is not None,

@@ -5,6 +5,8 @@ import numpy as np
 from detnewton.errors import AuditError
 from detnewton.formats.codec import FORMAT_VERSION, encode_value
 from detnewton.numerics.linear_solver import REPRODUCIBLE_ARITHMETIC
+from detnewton.objective.encoding import Encoding
+from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer import legacy_step, missing_splits
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import build_task
@@ -24,6 +26,7 @@ def verify_step(
     intercept: float,
     new_reference: Reference | None,
     format_version: int = FORMAT_VERSION,
+    encoding: Encoding | None = None,
 ) -> None:
     """Raise AuditError unless the step, the model and the new reference follow from the round's record."""
     frame, decision, responses = step.frame, step.decision, Responses(build_task(state), inputs)
@@ -55,6 +58,7 @@ def verify_step(
     expected = apply_step(
         frame, origin * (not decision.restarts_cold), step.step, decision.length, decision.intercept_shift
     )
+    expected += compute_origin_terms(expected, state.feature_names, encoding)
     if not np.array_equal(expected, np.append(coefficients, intercept)):
         raise AuditError("P5: the model is not the origin minus the recorded step")
 

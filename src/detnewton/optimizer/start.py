@@ -12,6 +12,7 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.objective.basis import Basis, choose_origins
+from detnewton.objective.origins import compute_origin_terms
 from detnewton.objective.penalty import Penalty
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.pooling_criteria import find_disparity
@@ -196,11 +197,12 @@ def _plan_start(point: np.ndarray, reason: str) -> Plan:
 
 
 def _convert_model(model: Model | None, feature_names: list[str]) -> np.ndarray | None:
-    """Match coefficients by name; a new feature starts at 0."""
+    """Match coefficients by name; a new feature starts at 0. If the retrain has an encoding, `model` has it too."""
     if model is None:
         return None
     by_name = dict(zip(model.feature_names, model.coefficients, strict=True))
     point = np.array([*(by_name.get(name, 0.0) for name in feature_names), model.intercept])
+    point -= compute_origin_terms(point, feature_names, model.encoding)
     return point if np.abs(point).max() < MAX_COEFFICIENT else None
 
 

@@ -19,9 +19,6 @@ from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.scheduler.split_table import SplitTable
 
-_SHARE_ROUNDING_ERROR = 1e-15
-"""Of an indicator's mean. It must not make a range look wider."""
-
 
 class ConventionCheck:
     """A snapshot has one convention of each kind for a column, and a window has its newest snapshot's vectors."""
@@ -81,29 +78,14 @@ def check_integer_ranges(
     for name, features in group_feature_names(feature_names, encoding).items():
         if name not in values:
             continue
-        smallest, largest = _find_present_range(moments, *(indexes[feature] for feature in features[:2]))
+        smallest, largest = moments.minima[index := indexes[features[0]]], moments.maxima[index]
         # Integers that differ may have been rounded to one value.
-        is_varying = len(values[name]) > 1 or VARYING_INTEGERS in values[name]
-        is_varying |= smallest < largest and len(features) == 1
+        is_varying = len(values[name]) > 1 or VARYING_INTEGERS in values[name] or smallest < largest
         if is_varying and is_rounded_range(smallest, largest):
             raise InputError(
                 f"column {name!r} has integers from about {smallest:.0f} to {largest:.0f}, whose differences float64 "
                 "cannot represent; subtract its offset or exclude the column"
             )
-
-
-def _find_present_range(moments: ColumnMoments, index: int, indicator_index: int | None = None) -> tuple[float, float]:
-    """Return the bounds of a feature's cells that are not missing.
-
-    A missing cell is 0, which hides the bound that is nearer to 0. The mean is then taken as the range's middle.
-    """
-    smallest, largest = moments.minima[index], moments.maxima[index]
-    if indicator_index is None or (smallest != 0) == (largest != 0) or moments.means[indicator_index] in (0, 1):
-        return smallest, largest
-    present_share = 1 - moments.means[indicator_index]
-    mean = abs(moments.means[index]) / present_share * (1 + _SHARE_ROUNDING_ERROR / present_share)
-    width = 2 * max(abs(smallest or largest) - mean, 0)
-    return (largest - width, largest) if largest else (smallest, smallest + width)
 
 
 def describe_conventions(table: SplitTable, is_included: np.ndarray) -> dict[str, object]:

@@ -255,7 +255,9 @@ class RetrainMachine:
             if not profiles.change_splits(is_included, now):
                 self._broadcast_profile_request(profiles)
         elif profiles.may_close(assessment, self._timing, now):
-            encoding = profiles.build_encoding()
+            model = self._start.published_model or self._start.initial_model
+            previous = self._parent.checkpoint if self._parent else model
+            encoding = profiles.build_encoding(previous.encoding if previous else None)
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 shares = profiles.sum_profiles().compute_category_shares()
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding, shares), None

@@ -9,6 +9,7 @@ import numpy as np
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import TimingSettings
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum
 from detnewton.retrain.availability import SplitStatus
 from detnewton.retrain.collector import Collector
@@ -109,9 +110,10 @@ class ProfileRound:
         has_awaited = (assessment.statuses[self._awaited_splits] != SplitStatus.COVERED).any()
         return self._supervisor.may_close(assessment, is_awaited=bool(has_awaited), is_start=True, now=now)
 
-    def build_encoding(self) -> Encoding:
-        allows_missing = self._table.settings.missing is not None
-        return self.sum_profiles().build_encoding(self.column_names, allows_missing=allows_missing)
+    def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
+        total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
+        encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
+        return assign_origins(encoding, total.quantiles.merge_columns(), previous_encoding)
 
     def sum_profiles(self) -> ProfileSum:
         total = ProfileSum()

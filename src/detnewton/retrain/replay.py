@@ -12,6 +12,7 @@ from detnewton.formats.reports import RetrainState, RoundKind, RoundSummary
 from detnewton.formats.settings import MINIMUM_COVERAGE, RetrainSpec
 from detnewton.formats.splits import SplitSize
 from detnewton.model import Model
+from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.replay import verify_step
 from detnewton.optimizer.responses import get_part_key
@@ -163,9 +164,12 @@ def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, re
         model.intercept,
         result.reference,
         record.format_version,
+        model.encoding,
     )
-    accepted = result.checkpoint.optimizer.accepted
-    is_accepted = accepted is not None and np.array_equal(accepted.coefficients, [*coefficients, model.intercept])
+    is_accepted = False
+    if accepted := result.checkpoint.optimizer.accepted:
+        origin_terms = compute_origin_terms(accepted.coefficients, state.feature_names, model.encoding)
+        is_accepted = np.array_equal(accepted.coefficients + origin_terms, [*coefficients, model.intercept])
     is_verified = is_accepted and model.gap_bound is not None and model.gap_bound <= GAP_TOLERANCE
     _require(model.converged == is_verified, "P5: the model is converged without a bound at an accepted point")
     is_released = record.outcome is not None and record.outcome.state is not RetrainState.FAILED

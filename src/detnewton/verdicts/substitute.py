@@ -12,6 +12,7 @@ from detnewton.model import Model
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
@@ -53,6 +54,7 @@ class StoredFit:
             return None
         frame, coefficients = self._frame, dict(zip(model.feature_names, model.coefficients, strict=True))
         point = np.array([*(coefficients.get(name, 0.0) for name in self._names), model.intercept])
+        point -= compute_origin_terms(point, self._names, model.encoding)
         indices = [index for index, name in enumerate(self._names) if name in names]
         # The Newton step to the optimum with these coefficients at 0. Its squared length is their Wald statistic.
         curvature = CurvatureModel(frame, self._reference)
@@ -68,7 +70,8 @@ class StoredFit:
         remaining = (point + step)[:-1]
         step += 2 * increase * np.append(remaining, -remaining @ intercept_row[:-1] / intercept_row[-1])
         step[-1] -= (1 - 2 * self._click_rate) * increase / frame.mean_curvature
-        *values, intercept = frame.basis.add_step(point, step).tolist()
+        point = frame.basis.add_step(point, step)
+        *values, intercept = (point + compute_origin_terms(point, self._names, model.encoding)).tolist()
         coefficients |= dict(zip(self._names, values, strict=True)) | dict.fromkeys(names, 0.0)
         reduced = replace(model, coefficients=[coefficients[name] for name in model.feature_names], intercept=intercept)
         return Reduction(reduced, increase / self._entropy, math.fsum(self._parameter_shares[name] for name in names))
