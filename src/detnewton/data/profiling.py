@@ -23,6 +23,7 @@ from detnewton.formats.splits import Split, SplitSize
 from detnewton.objective.categories import CAST_ADVICE, InexactCategoryError, format_cell
 from detnewton.objective.encoder import restore_float_type
 from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
+from detnewton.objective.origins import QuantileSum
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
 """Kept for each column once it has twice as many."""
@@ -47,6 +48,7 @@ def profile_split(
     categorical_names = [name for name in counts if name in stored_names]
     numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
     role_names = [] if settings.weight is None else [settings.weight]
+    quantiles = QuantileSum()
     missing_columns, row_count, weight_sums = set(), 0, []
     with translate_read_errors(f"file {table.path}"):
         try:
@@ -63,9 +65,9 @@ def profile_split(
             for name, part, column in read_column_parts(span, role_names):
                 weight_span = replace(part, read_columns=partial(map, {name: column}.get))
                 weight_sums.append(cells.read_weights(weight_span, name).sum())
-            names = [name for name in numeric_names if name not in missing_columns]
-            for name, part, column in read_column_parts(span, names):
-                if np.isnan(cells.convert_column(column, name, part, allows_missing=True)).any():
+            for name, part, column in read_column_parts(span, numeric_names):
+                quantiles.add_values(name, values := cells.convert_column(column, name, part, allows_missing=True))
+                if np.isnan(values).any():
                     missing_columns.add(name)
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
@@ -85,6 +87,7 @@ def profile_split(
         size=SplitSize(row_count, math.fsum(weight_sums) if role_names else float(row_count)),
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
+        quantiles=quantiles.merge_columns(),
     )
 
 

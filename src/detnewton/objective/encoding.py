@@ -38,6 +38,8 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     """Other spellings of the categories, in a column without a `category_type`."""
     category_type: CategoryType | None = None
     """None for a numeric column, and before format version 4."""
+    origin: float | None = None
+    """What replaces a missing number in training. None stands for 0. Scoring does not use it."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name
