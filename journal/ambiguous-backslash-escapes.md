@@ -1,4 +1,4 @@
-# A CSV file that pandas and Spark write for different cells was read as pandas' (partly open)
+# A CSV file that pandas and Spark write for different cells was read as pandas'
 
 **Found by.** It was the stated cost of [an earlier fix](escaped-unquoted-category-keeps-backslashes.md).
 
@@ -21,3 +21,5 @@ correctly before. The 2,383 files with standard quoting are read correctly, as b
 with its defaults for another table with the same columns: we parsed each one as standard CSV, wrote it again and compared. For example,
 `CORP\\sales` is both an escaped `CORP\sales` and a plain cell with two backslashes, as in a UNC path or in JSON. To refuse or to unescape
 such a file would do the same to the standard one. `test_escaped_backslash_is_recognized_without_an_escaped_quote` is expected to fail.
+
+**Closed** by [refusing the ambiguous file](csv-ambiguities.md), with an option that settles it.

@@ -1,4 +1,4 @@
-# A decimal vector's categorical element got a wrong value (partly open)
+# A decimal vector's categorical element got a wrong value
 
 **Found by** a model that wrote none of the code, comparing `predict` with the exports.
 
@@ -31,3 +31,5 @@ A full fix has to record the cast in the model and select it in every reader, wh
 `test_decimal_element_matches_the_category_of_another_type` is an expected failure. In `tests/encoding/test_category_identity.py`,
 `test_decimal_element_is_correctly_rounded` is an expected failure, and `test_stored_model_matches_the_decimals_of_its_miscast_categories` fails with
 the failed attempt.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# The score of a vector of Python decimals depends on the other rows (open)
+# The score of a vector of Python decimals depends on the other rows
 
 **Found by** a model that wrote none of the code, testing categories and exports.
 
@@ -21,3 +21,5 @@ A fix needs the training scale, which the model does not record. Until then, pas
 **Test.** `test_score_of_a_decimal_vector_is_independent_of_other_rows` in `tests/encoding/test_inexact_types.py`, an expected failure.
 
 **Cost.** None: the code is unchanged.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# Earlier releases score a model with inexact aliases differently (open)
+# Earlier releases score a model with inexact aliases differently
 
 **Found by** a model that wrote none of the code, testing categories and exports.
 
@@ -15,3 +15,5 @@ coefficient to those rows, and this one gives them the decimal's category. An ea
 release gives 0.76.
 
 **Test.** `test_model_of_format_version_3_does_not_depend_on_inexact_aliases` in `tests/encoding/test_inexact_types.py`, an expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -11,3 +11,5 @@ column. `--weight ''` overrides that.
 **Test.** `test_weight_column_of_an_empty_file_is_ignored` in `tests/cli/test_evaluate.py`. Its CSV case is an expected failure.
 
 **Cost.** Files with the column are opened once more, up to the first that has rows. Not measured.
+
+A CSV file with only a header still counted. `has_column` now asks the table for a row, whatever its format.

@@ -1,4 +1,4 @@
-# The exports take an `np.float32` in an object column for another id (open)
+# The exports take an `np.float32` in an object column for another id
 
 **Found by** a model that wrote none of the code, comparing the exports with `Model`.
 
@@ -10,3 +10,5 @@ that cell as unseen, or [refuses it as ambiguous](float32-category-differs-in-cs
 **Open.** No fix was tried. ONNX receives only the text, so it cannot distinguish the two. Convert the column to a numeric type first.
 
 **Test.** `test_export_agrees_on_a_float32_whose_shortest_text_is_an_identifier` in `tests/encoding/test_category_identity.py`, an expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# The text of a float16 category scored as unseen (partly open)
+# The text of a float16 category scored as unseen
 
 **Found by** a model that wrote none of the code, testing category identity with ONNX. A reviewing model found that `Model` and skops do the same.
 
@@ -22,3 +22,5 @@ exponent: `4.11e+03` is 4112, but the integer 4110 is unseen. An exact text such
 **Open.** The text is still unseen for a model that was stored earlier or trained on files of several types. Beside a float64 19.99, the number 19.98
 may be a value of its own. A float16 integer above 2048 is unseen if its shortest digits have lost their exponent, as in `4110.0`.
 `test_float16_beside_another_type_matches_its_shortest_text` is an expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

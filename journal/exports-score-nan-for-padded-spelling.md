@@ -1,4 +1,4 @@
-# The exports scored NaN for a padded spelling of a category (partly open)
+# The exports scored NaN for a padded spelling of a category
 
 **Found by.** It was the open part of [an earlier bug](exports-score-unlisted-spelling-as-unseen.md). The model that fixed it found the boolean
 case, by comparing both exports with `Model` on 180 random sets of categories.
@@ -38,3 +38,5 @@ types holds no function of its own, and a vectorizer's token is a substring of t
 
 The remaining spellings are not impossible: an exact pattern for each category could match them. In skops that takes a vectorizer for each bit of the
 index, up to 12 more passes over every row, and it was not built.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# A float16 vector beside Python integers is truncated (open)
+# A float16 vector beside Python integers is truncated
 
 **Found by** a model that wrote none of the code, testing scoring.
 
@@ -9,3 +9,5 @@
 **Not built.** It needs a scan of every element's type before Arrow converts a list. It was not tried. Pass one NumPy matrix or a table.
 
 **Test.** The expected failure `test_float16_vector_beside_integers_keeps_its_fractions` in `tests/data/test_vectors.py`.
+
+**Closed** by [taking a vector's shape from its container](vector-shapes.md).

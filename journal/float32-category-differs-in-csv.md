@@ -1,4 +1,4 @@
-# A float32 category above 2^24 scored as unseen in a CSV file (partly open)
+# A float32 category above 2^24 scored as unseen in a CSV file
 
 **Found by** a model that wrote none of the code, testing the clients and the files of six writers.
 
@@ -31,3 +31,5 @@ float64, and near 1e8 one id in 8 is a float32. Refusing text too would have fai
 files of two writers, of which one saves all digits. An int64 column cast to float32 only for scoring has unseen ids. In each case the model and the cell
 are the same as for a new integer id, which `test_identifier_near_a_category_is_unseen` requires to be unseen.
 `test_float32_category_is_the_same_in_csv_files_without_exponents` is the expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

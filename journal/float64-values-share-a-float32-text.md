@@ -1,4 +1,4 @@
-# Two float64 values with one float32 text became one category (open)
+# Two float64 values with one float32 text became one category
 
 **Found by** a model that read the code while it fixed another bug.
 
@@ -18,3 +18,5 @@ The cells alone cannot tell such a pair from a widened float32 beside its float6
 **Tests.** In `tests/encoding/test_category_identity.py`, `test_float64_values_with_one_float32_text_are_distinct` is an expected failure.
 So is `test_export_agrees_on_a_widened_float32_whose_texts_are_two_categories`, where a CSV file made both texts categories.
 `test_widened_float32_beside_its_float64_is_one_category` fails with the attempt.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

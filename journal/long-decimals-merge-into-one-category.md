@@ -1,4 +1,4 @@
-# Decimals that share a float64 became one category (partly open)
+# Decimals that share a float64 became one category
 
 **Found by** a model that wrote none of the code, testing categorical elements of vectors. The model that fixed it found the scalar case.
 
@@ -25,3 +25,5 @@ Exempting floats still split 0.10 in DECIMAL(10, 2) from that cast, 0.1000000000
 categories. Both were undone, because prices in several types are more common than fractions that differ after the 15th digit.
 
 **Rejected.** Comparing an element's bounds with its scale would refuse every DECIMAL(38, 18).
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# Ordinary decimals in a vector got no alias (partly open)
+# Ordinary decimals in a vector got no alias
 
 **Found by** a model that wrote none of the code, testing categories and exports.
 
@@ -20,3 +20,5 @@ for each category that is cast correctly. At a scale of 20, so it does for a tra
 
 **Open.** From 131,072 to 1,000,000, 3,282 of 6,892 sampled miscast prices have no alias, which is 7% of those prices. The limit of 6 digits is a substitute for the
 column's scale, which the profile does not record. `test_large_decimal_element_matches_its_text` is an expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

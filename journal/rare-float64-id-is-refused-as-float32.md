@@ -1,4 +1,4 @@
-# `train` refused a rare identifier as the float32 form of a frequent one (partly open)
+# `train` refused a rare identifier as the float32 form of a frequent one
 
 **Found by** a model that wrote none of the code, testing [float32 categories](float32-category-differs-in-csv.md). A float64 column had the frequent id 40000010
 and two rows of 40000008.
@@ -13,3 +13,5 @@ and two rows of 40000008.
 
 **Open.** Scoring still refuses those two rows as floats, so the tester's script exits 1. The error names the column, and integers are accepted. Without that rule,
 a float32 would silently score as unseen in a model of its CSV text, which is worse. The test's second case is an expected failure.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

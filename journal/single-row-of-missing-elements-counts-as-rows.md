@@ -1,4 +1,4 @@
-# A single vector of missing elements counts as several rows (open)
+# A single vector of missing elements counts as several rows
 
 **Found by** a model that wrote none of the code, testing scoring.
 
@@ -9,3 +9,5 @@
 **Not built.** In a mapping the two cannot be distinguished. For a pandas row, the caller could state that there is one. It was not tried. Pass `frame.iloc[[i]]`.
 
 **Test.** The expected failure `test_single_row_of_missing_elements_has_one_score` in `tests/data/test_vectors.py`.
+
+**Closed** by [taking a vector's shape from its container](vector-shapes.md).

@@ -1,4 +1,4 @@
-# `Model` refuses a single row whose vector has decimals or booleans (open)
+# `Model` refuses a single row whose vector has decimals or booleans
 
 **Found by** a model that wrote none of the code, testing categories and exports. The model that fixed it found the same for booleans.
 
@@ -14,3 +14,5 @@ better than a wrong score, so decimals are still refused, also for numeric featu
 
 **Tests.** `test_scalar_boolean_column_is_no_vector` in `tests/data/test_vectors.py`. `test_single_row_with_a_decimal_vector_is_scored` in
 `tests/encoding/test_inexact_types.py` is an expected failure.
+
+**Closed** by [taking a vector's shape from its container](vector-shapes.md).

@@ -1,4 +1,4 @@
-# A no-break space in a numeric category ended the skops export (partly open)
+# A no-break space in a numeric category ended the skops export
 
 Found by a model that wrote none of the code, testing the fixes of the readers. The export raised `UnicodeEncodeError`.
 
@@ -15,3 +15,5 @@ above 2^24, by their text, so they raised the error too. Now only the categories
 Its time was not measured. `test_skops_scores_an_unlisted_cell_that_is_not_ascii` shows it.
 
 **Open.** Fractions and integers from 2^53 still raise the error for a cell that is not ASCII, unless training met one. Those cases of that test are expected failures.
+
+**Closed** for new models by [category types](category-types.md), which also lists what remains.

@@ -1,4 +1,4 @@
-# `45.300` was read as a fraction beside a column of decimal commas (open)
+# `45.300` was read as a fraction beside a column of decimal commas
 
 ## Found
 
@@ -28,3 +28,5 @@ both formats. That was not attempted.
 Expected failures: `test_point_is_not_assumed_beside_a_column_with_decimal_commas` in `tests/data/test_csv.py`, and the two tests
 `test_*_contradicts_an_assumed_point_in_another_column` in `tests/export/test_predictions.py`.
 The test `test_*_with_both_decimal_marks_*` in each of those files fails with the reverted commit.
+
+**Closed** by [refusing the ambiguous file](csv-ambiguities.md), with an option that settles it.

@@ -144,6 +144,11 @@ def _is_single_vector(items: list[Any], is_single_row: bool | None, expected_len
 
 
 def _build_vector_array(vectors: list[Any]) -> pa.Array:
+    if vectors and {*map(type, vectors)} <= {list, np.ndarray} and len({*map(len, vectors)}) == 1:
+        # Complete rows are converted at once.
+        matrix = np.array(vectors)
+        if matrix.ndim == 2 and matrix.size and matrix.dtype.char in "fd":
+            return pa.FixedSizeListArray.from_arrays(matrix.ravel(), matrix.shape[1])
     is_spark = any(isinstance(vector, dict) for vector in vectors)
     return pa.array(
         vectors if is_spark else _widen_vectors(vectors), _SPARK_TYPE if is_spark else None, from_pandas=True
