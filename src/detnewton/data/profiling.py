@@ -22,8 +22,8 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.objective.categories import CAST_ADVICE, InexactCategoryError, format_cell
 from detnewton.objective.encoder import restore_float_type
-from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
 from detnewton.objective.origins import QuantileSum
+from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
 """Kept for each column once it has twice as many."""
