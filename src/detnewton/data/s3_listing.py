@@ -74,6 +74,19 @@ class BucketLister:
             used_tokens.add(page.next_token)
             query["continuation-token"] = page.next_token
 
+    def fetch_region(self) -> str | None:
+        """Return the bucket's region, which AWS also states in a redirect or a refusal."""
+        request = urllib.request.Request(self._bucket_url, method="HEAD")
+        try:
+            response = self._opener.open(request, timeout=self._timeout_seconds)
+        except HTTPError as error:
+            response = error
+        with response:
+            region: str | None = response.headers.get("x-amz-bucket-region")
+            if region is None and response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                raise ConnectionError(f"cannot get the region of the bucket: status code: {response.status}")
+            return region
+
     def _fetch_with_retries(self, query: dict[str, str]) -> ListingPage:
         config, backoff = self._retry_config, self._retry_config["backoff"]
         deadline, retry_count = time.monotonic() + config["retry_timeout"].total_seconds(), 0

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from functools import cache
-from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -18,12 +17,12 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from botocore.exceptions import BotoCoreError, ClientError, CredentialRetrievalError, NoCredentialsError
-from pyarrow import fs
 
 from detnewton.data.data_file import DataFile, Directory, FileStore, build_tree
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, BucketAbsentError
 from detnewton.data.names import FileFormat, get_format, is_auxiliary, is_hidden
 from detnewton.data.s3_listing import BucketLister
+from detnewton.data.s3_settings import S3Settings, resolve_settings
 from detnewton.errors import InputError
 
 if TYPE_CHECKING:
@@ -156,39 +155,27 @@ class _S3Store(FileStore):
             raise ConnectionError(f"the client of bucket {self.bucket} has failed: {error}") from None
 
     def _create_client(self) -> _BucketClients:
-        options, environment = self._options, os.environ
-        scheme = options.get("scheme", "https")
-        endpoint = (
-            options.get("endpoint_override")
-            or environment.get("AWS_ENDPOINT_URL_S3")
-            or environment.get("AWS_ENDPOINT_URL")
-            or environment.get("AWS_ENDPOINT")
-        )
         session = botocore.session.Session()
-        if endpoint:
-            region = options.get("region") or environment.get("AWS_REGION") or session.get_config_variable("region")
-        else:
-            region = options.get("region") or fs.resolve_s3_region(self.bucket)
-        config: S3Config = {"region": region or "us-east-1"}
-        if endpoint:
-            config["endpoint"] = config["aws_endpoint_url_s3"] = (
-                endpoint if "://" in endpoint else f"{scheme}://{endpoint}"
-            )
-        elif region.startswith("cn-"):
-            config["endpoint"] = f"https://s3.{region}.amazonaws.com.cn"
+        settings = resolve_settings(self._options, session)
+        is_signed = bool(self._user_info) or session.get_credentials() is not None
+        lister = self._create_lister(settings, is_signed)
+        if not (settings.endpoint or self._options.get("region")):
+            # The SDKs follow a redirect to the bucket's region, and obstore does not.
+            settings = settings._replace(region=lister.fetch_region() or settings.region)
+            lister = self._create_lister(settings, is_signed)
+        # obstore would otherwise read either endpoint from the environment.
+        config: S3Config = {"region": settings.region, "skip_signature": not is_signed}
+        config["endpoint"] = config["aws_endpoint_url_s3"] = self._get_endpoint(settings)
         client_options: ClientConfig = {
             "allow_http": True,
             "connect_timeout": _TIMEOUT,
             "pool_idle_timeout": 3 * _TIMEOUT,  # Dead connections in the pool would use up a request's retries.
             "read_timeout": _TIMEOUT,
             "timeout": timedelta(hours=1),
-            "allow_invalid_certificates": options.get("tls_verify_certificates", "").lower() in ("false", "0"),
+            "allow_invalid_certificates": not settings.verifies_certificates,
         }
-        ca_paths = list(Path(options["tls_ca_dir_path"]).glob("*.[0-9]")) if "tls_ca_dir_path" in options else []
-        ca_paths += [Path(options["tls_ca_file_path"])] if "tls_ca_file_path" in options else []
-        if ca_paths:
-            client_options["root_certificate"] = b"\n".join(path.read_bytes() for path in ca_paths)
-        config["skip_signature"] = not self._user_info and session.get_credentials() is None
+        if settings.ca_paths:
+            client_options["root_certificate"] = b"\n".join(path.read_bytes() for path in settings.ca_paths)
         objects = obstore.store.S3Store(
             self.bucket,
             config=config,
@@ -196,27 +183,35 @@ class _S3Store(FileStore):
             retry_config=_RETRY_CONFIG,
             credential_provider=self._get_credentials,
         )
-        return _BucketClients(objects, self._create_lister(config, client_options, ca_paths))
+        return _BucketClients(objects, lister)
 
-    def _create_lister(self, config: "S3Config", client_options: "ClientConfig", ca_paths: list[Path]) -> BucketLister:
+    def _get_endpoint(self, settings: S3Settings) -> str:
+        prefix = f"{self.bucket}." if _is_enabled("AWS_VIRTUAL_HOSTED_STYLE_REQUEST") else ""
+        suffix = ".cn" if settings.region.startswith("cn-") else ""
+        return settings.endpoint or f"https://{prefix}s3.{settings.region}.amazonaws.com{suffix}"
+
+    def _create_lister(self, settings: S3Settings, is_signed: bool) -> BucketLister:
         """It has the endpoint, the certificates and the credentials of obstore's client."""
-        url = config.get("endpoint", f"https://s3.{config['region']}.amazonaws.com").rstrip("/")
-        if "endpoint" not in config or not _is_enabled("AWS_VIRTUAL_HOSTED_STYLE_REQUEST"):
+        url = self._get_endpoint(settings).rstrip("/")
+        if not _is_enabled("AWS_VIRTUAL_HOSTED_STYLE_REQUEST"):
             url += f"/{self.bucket}"
         context = ssl.create_default_context()
         context.verify_flags &= ~ssl.VERIFY_X509_STRICT  # obstore accepts authorities without a key usage.
-        for path in ca_paths:
-            context.load_verify_locations(path)
-        if client_options["allow_invalid_certificates"]:
+        for path in settings.ca_paths:
+            try:
+                context.load_verify_locations(path)
+            except OSError as error:  # A `FileNotFoundError` would state that the requested object is absent.
+                raise ConnectionError(f"cannot load the CA bundle {path}: {error}") from None
+        if not settings.verifies_certificates:
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
 
         def sign_request(request: AWSRequest) -> None:
             if _is_enabled("AWS_REQUEST_PAYER"):
                 request.headers["x-amz-request-payer"] = "requester"
-            if not config["skip_signature"]:
+            if is_signed:
                 current = self._get_credentials()
                 credentials = Credentials(current["access_key_id"], current["secret_access_key"], current.get("token"))
-                S3SigV4Auth(credentials, "s3", config["region"]).add_auth(request)
+                S3SigV4Auth(credentials, "s3", settings.region).add_auth(request)
 
         return BucketLister(url, sign_request, context, _TIMEOUT.total_seconds(), _RETRY_CONFIG)
 
