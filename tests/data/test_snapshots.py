@@ -82,14 +82,13 @@ def write_rows(directory, *names):
         ("eu/a.csv", "__NULL__/_other/000000_0"),
         ("eu/web/a.csv", "us/_other/a.csv"),
         ("region=eu/web/a.csv", "region=us/_other/a.csv"),
-        pytest.param(
-            "eu/a.csv",
-            "us/_other/a.csv",
-            marks=pytest.mark.xfail(strict=True, reason="has the layout of a partition with only _quarantine"),
-        ),
+        ("eu/a.csv", "us/_other/a.csv"),
+        ("eu.csv", "_quarantine/a.csv"),
+        ("region=eu/a.csv", "_quarantine/a.csv"),
+        ("region=eu/hour=1/a.csv", "region=us/_quarantine/a.csv"),
     ],
 )
-def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_error(tmp_path, visible_name, name):
+def test_directory_with_a_leading_underscore_and_data_files_is_an_error(tmp_path, visible_name, name):
     write_rows(tmp_path, visible_name, "README.txt", name)
     for list_path in list_shards, find_files:
         with pytest.raises(InputError, match="may hold rows, but a leading '_'"):
@@ -109,7 +108,7 @@ def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_
         ".ipynb_checkpoints/a.csv",
         ".snapshot/1/a.csv",
         "__MACOSX/eu/._a.csv",
-        "_symlink_format_manifest/manifest",
+        "us/.quarantine/a.csv",
         "_docs/README.txt",
         "_unknown/_temporary/0/a.csv",
     ],
@@ -117,22 +116,6 @@ def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_
 def test_directory_of_a_tool_or_without_data_is_skipped(tmp_path, name):
     write_rows(tmp_path, "eu/a.csv", name)
     assert list_shards(str(tmp_path)) == ["eu"]
-
-
-@pytest.mark.parametrize("name", ["eu.csv", "region=eu/a.csv"])
-def test_directory_with_a_leading_underscore_is_skipped_beside_files_or_keyed_partitions(tmp_path, name):
-    write_rows(tmp_path, name, "_quarantine/a.csv")
-    assert [file.path for file in find_files(str(tmp_path))] == [f"{tmp_path}/{name}"]
-
-
-@pytest.mark.parametrize(
-    ("name", "partition"),
-    [("region=eu/a.csv", "region=us"), ("region=eu/hour=1/a.csv", "region=us"), ("eu/a.csv", "us")],
-)
-def test_partition_with_only_a_directory_with_a_leading_underscore_is_skipped(tmp_path, name, partition):
-    write_rows(tmp_path, name, f"{partition}/_quarantine/a.csv")
-    assert [file.path for file in find_files(str(tmp_path))] == [f"{tmp_path}/{name}"]
-    assert list_shards(str(tmp_path / partition)) == []
 
 
 @pytest.mark.parametrize("orient", ["columns", "index", "split", "table", "records"])

@@ -46,7 +46,7 @@ _RSYNC_TEMPORARY_NAME = re.compile(
 """The last six characters are random. Suffixes of backups and checksums with that length are excluded."""
 _TOOL_DIRECTORY_NAME = re.compile(
     r"\..*|__magic.*|_dyn\d.*|_(.*[-_.])?"
-    r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
+    r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs|schemas?|trash)([-_.\d].*)?",
     re.IGNORECASE,
 )
 _TIME_PARTITION_NAME = re.compile(
@@ -125,7 +125,7 @@ def is_staging(name: str) -> bool:
 
 
 def is_tool_directory(name: str) -> bool:
-    """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a tool's state."""
+    """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a job's state."""
     return bool(_TOOL_DIRECTORY_NAME.fullmatch(name))
 
 

@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from typing import NamedTuple
 from urllib.parse import quote
 
 import msgspec
@@ -13,13 +14,13 @@ from detnewton.data.data_file import DataFile as DataFile
 from detnewton.data.data_file import Directory, FileStore
 from detnewton.data.documents import is_document
 from detnewton.data.errors import DataUnavailableError, EmptyShardError, translate_read_errors
+from detnewton.data.file_lists import FileList, check_file_list, find_file_lists
 from detnewton.data.names import (
     FileFormat,
     get_format,
     is_auxiliary,
     is_hidden,
     is_listed_directory,
-    is_tool_directory,
     parse_file_name,
     sort_names,
     validate_name,
@@ -34,6 +35,12 @@ _EMPTY_CHECKSUM_BYTES = 8
 """The size of Hadoop's `.NAME.crc` for an empty file."""
 _MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
 _REMOTE_THREAD_COUNT = 32
+
+
+class _DirectoryContent(NamedTuple):
+    data_entries: Directory
+    """Those that may hold current rows, sorted by name."""
+    file_lists: list[FileList]
 
 
 def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
@@ -82,12 +89,14 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
     """Return one shard's files in row order."""
     validate_name("shard", shard)
     store, path = resolve_uri(snapshot_uri)
-    with _translate_listing_errors(path):
-        table_formats.check_parents(store, path)
-    for name, file in _list_data_entries(store.list_directory, path, shard).items():
+    content = _classify_entries(store.list_directory, path, shard)
+    for name, file in content.data_entries.items():
         child = f"{path}/{name}"
         with _translate_listing_errors(child):
             if files := [file] if file else _collect_files(_list_tree(store, child, store.list_tree(child)), child):
+                table_formats.check_parents(store, path, files, name)
+                for file_list in content.file_lists:
+                    check_file_list(file_list, child, [item.path for item in files])
                 return files
     raise EmptyShardError(f"shard {shard!r} has no data file in {path}")
 
@@ -115,7 +124,7 @@ def describe_file(directory_uri: str, path: str, size: int, version: str) -> Dat
 
 def list_directory_files(store: FileStore, path: str) -> list[DataFile]:
     """Return the data files directly in the directory `path`."""
-    return list(filter(None, _list_data_entries(store.list_directory, path).values()))
+    return list(filter(None, _classify_entries(store.list_directory, path).data_entries.values()))
 
 
 @contextmanager
@@ -143,25 +152,25 @@ def _list_path(store: FileStore, path: str) -> dict[str, Directory] | DataFile:
                 if file := store.find_file(path):
                     return _detect_format(file)
             raise
-        table_formats.check_parents(store, path)
-    return _list_tree(store, path, list_directory)
+        tree = _list_tree(store, path, list_directory)
+        table_formats.check_parents(store, path, _collect_files(tree, path))
+    return tree
 
 
 def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Directory]) -> dict[str, Directory]:
     """Return the data entries of `path` and of each directory below it. Threads overlap the reads of commit markers."""
     tree: dict[str, Directory] = {}
+    file_lists: list[tuple[str, FileList]] = []
     paths = [path]
     while paths:
         thread_count = 1 if store.is_local else min(len(paths), _REMOTE_THREAD_COUNT)
-        directories = map_in_threads(partial(_list_data_entries, list_directory), paths, thread_count)
-        tree.update(zip(paths, directories, strict=True))
-        if any(_has_only_keyless_partitions(tree[parent]) for parent in paths):
-            # A directory without data entries is assumed to have the layout of the others at its depth.
-            for empty_path in (parent for parent in paths if not tree[parent]):
-                with _translate_listing_errors(empty_path):
-                    directory = list_directory(empty_path)
-                _check_hidden_directories(list_directory, empty_path, directory, {})
+        contents = map_in_threads(partial(_classify_entries, list_directory), paths, thread_count)
+        for parent, content in zip(paths, contents, strict=True):
+            tree[parent] = content.data_entries
+            file_lists += [(parent, file) for file in content.file_lists]
         paths = [f"{parent}/{name}" for parent in paths for name, file in tree[parent].items() if file is None]
+    for parent, file_list in file_lists:
+        check_file_list(file_list, parent, [file.path for file in _collect_files(tree, parent)])
     return tree
 
 
@@ -172,58 +181,38 @@ def _collect_files(tree: dict[str, Directory], path: str) -> list[DataFile]:
     return files
 
 
-def _list_data_entries(list_directory: Callable[[str], Directory], path: str, shard: str | None = None) -> Directory:
-    """Return the entries of `path` that may hold current rows, or those of them that belong to `shard`, by name."""
+def _classify_entries(
+    list_directory: Callable[[str], Directory], path: str, shard: str | None = None
+) -> _DirectoryContent:
+    """With `shard`, the data entries are only those that belong to it."""
     with _translate_listing_errors(path):
         directory = list_directory(path)
         dated_shards = table_formats.find_dated_shards(path, directory, list_directory)
-    table_formats.check_entry_names(path, [name for name in directory if name not in dated_shards])
+        table_formats.check_entry_names(path, [name for name in directory if name not in dated_shards])
+        table_formats.check_metadata_directories(list_directory, path, directory)
+    file_lists = find_file_lists(directory)
     uncommitted_names = table_formats.find_uncommitted_names(directory)
     entries: Directory = {}
     for name in sort_names([name for name in directory if shard is None or parse_file_name(name)[0] == shard]):
         file = directory[name]
-        if name in uncommitted_names:
+        if name in uncommitted_names or name in file_lists:
             continue
         if not is_hidden(name) or (file is None and is_listed_directory(name)):
             if file is None or (file.size and name.endswith(".parquet")) or _may_hold_rows(file, name, directory):
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
             raise _describe_hidden_data(f"{path}/{name}")
-    if shard is None and _has_only_keyless_partitions(entries):
-        _check_hidden_directories(list_directory, path, directory, entries)
-    return entries
+        elif file is None:
+            _check_hidden_directory(list_directory, f"{path}/{name}")
+    return _DirectoryContent(entries, list(file_lists.values()))
 
 
-def _has_only_keyless_partitions(entries: Directory) -> bool:
-    """Beside `eu` and `us`, `_unknown` may be a value. Beside files or `KEY=VALUE`, a `_` marks other output."""
-    return bool(entries) and not any(file or "=" in name for name, file in entries.items())
-
-
-def _check_hidden_directories(
-    list_directory: Callable[[str], Directory], path: str, directory: Directory, entries: Directory
-) -> None:
-    """Raise `InputError` if a subdirectory of `path` that is in `directory` but not in `entries` has a data file."""
-    for name, file in directory.items():
-        if file is None and name not in entries and _has_data_file(list_directory, f"{path}/{name}"):
-            raise _describe_hidden_data(f"{path}/{name}")
-
-
-def _has_data_file(list_directory: Callable[[str], Directory], path: str) -> bool:
-    """Return whether a data file is below `path`, outside the directories of tools and those that deny access."""
-    if is_tool_directory(os.path.basename(path)):
-        return False
+def _check_hidden_directory(list_directory: Callable[[str], Directory], path: str) -> None:
+    """Raise `InputError` if skipping `path` may omit rows, or the metadata that decides which rows are current."""
     with _translate_listing_errors(path):
-        try:
-            directory = list_directory(path)
-        except (FileNotFoundError, PermissionError):
-            return False
-    for name, file in directory.items():
-        if file is None:
-            if _has_data_file(list_directory, f"{path}/{name}"):
-                return True
-        elif file.size and file.format is not FileFormat.UNKNOWN and not (is_hidden(name) or is_auxiliary(name)):
-            return True
-    return False
+        file = next(table_formats.iterate_unexplained_files(list_directory, path), None)
+    if file:
+        raise (table_formats.describe_metadata if file.format is FileFormat.UNKNOWN else _describe_hidden_data)(path)
 
 
 def _may_hold_rows(file: DataFile, name: str, directory: Directory) -> bool:

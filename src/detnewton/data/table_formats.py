@@ -1,18 +1,19 @@
 """Tables whose log decides which files hold the current rows. Their directories keep removed files too.
 
-The markers of Databricks' commit protocol are applied, and every other log is refused. See journal/commit-markers.md.
+The markers of Databricks' commit protocol are applied, and every other log is refused. See journal/table-metadata.md.
 """
 
 import os
 import posixpath
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 
 import msgspec
 
-from detnewton.data.data_file import Directory, FileStore
+from detnewton.data.data_file import DataFile, Directory, FileStore
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.names import is_hidden
+from detnewton.data.file_lists import check_file_list, find_file_lists
+from detnewton.data.names import FileFormat, is_auxiliary, is_hidden, is_tool_directory
 from detnewton.errors import InputError
 
 _MARKERS = {
@@ -23,6 +24,12 @@ _MARKERS = {
     "_spark_metadata": "the output of a Spark streaming query",
 }
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz")
+_METADATA_DIRECTORY = re.compile(
+    r"metadata|manifests?|_(.*[-_.])?(metadata|manifests?|log|versions|transactions|commits|snapshots)", re.IGNORECASE
+)
+_TABLE_SUBDIRECTORY = re.compile(r".*=.*|bucket-\d+|data")
+_DUCKLAKE_FILE = re.compile(r"ducklake-[0-9a-f-]{36}(-delete)?\.parquet")
+"""DuckLake's log is in a database, as Hive's is, so only names show it."""
 _DATE = r"20\d\d(0[1-9]|1[0-2])[0-3]\d(\d\d){0,3}"
 _HIVE_DIRECTORY = re.compile(rf"(base|(delete_)?delta_(?P<first>\d+))_(?!{_DATE}(_|$))(?P<last>\d+)(_\d+)?(_v\d+)?")
 """Hive pads a write id to 7 digits, and Impala does not."""
@@ -47,11 +54,42 @@ def check_entry_names(directory: str, names: Collection[str]) -> None:
         kind = "an Apache Iceberg table" if name.endswith(_ICEBERG_SUFFIXES) else _MARKERS.get(name)
         if _needs_hive_log(name, names):
             kind = "a transactional Hive table"
+        elif _DUCKLAKE_FILE.fullmatch(name):
+            kind = "a DuckLake table"
         if kind:
             raise InputError(
                 f"{directory}/{name} belongs to {kind}, whose files may include removed or uncommitted rows: "
                 "export its current rows to a directory of plain Parquet files"
             )
+
+
+def check_metadata_directories(list_directory: Callable[[str], Directory], path: str, directory: Directory) -> None:
+    """Raise `InputError` if a subdirectory of `path` has the name and the content of a table's log."""
+    for name in (name for name, file in directory.items() if file is None and _METADATA_DIRECTORY.fullmatch(name)):
+        for file in iterate_unexplained_files(list_directory, f"{path}/{name}"):
+            # A visible directory may be the user's, so it needs the numbered binary files of a log.
+            file_name = posixpath.basename(file.path)
+            is_log_file = is_hidden(name) or (re.search(r"\d", file_name) and not file_name.endswith(".json"))
+            if file.format is FileFormat.UNKNOWN and is_log_file:
+                raise describe_metadata(f"{path}/{name}")
+
+
+def describe_metadata(path: str) -> InputError:
+    return InputError(
+        f"{path} may list the current files of a table, whose other files hold removed or uncommitted rows: export "
+        "the current rows to plain Parquet files, or rename that directory with a leading '.' if it is no such list"
+    )
+
+
+def iterate_unexplained_files(list_directory: Callable[[str], Directory], path: str) -> Iterator[DataFile]:
+    """Yield the files below `path` that may be rows or metadata, outside temporary and unreadable directories."""
+    directory = {} if is_tool_directory(posixpath.basename(path)) else _list_if_readable(list_directory, path)
+    check_entry_names(path, directory)
+    for name, file in directory.items():
+        if file is None:
+            yield from iterate_unexplained_files(list_directory, f"{path}/{name}")
+        elif file.size and not (is_hidden(name) or is_auxiliary(name)):
+            yield file
 
 
 def find_dated_shards(path: str, directory: Directory, list_directory: Callable[[str], Directory]) -> set[str]:
@@ -80,17 +118,19 @@ def _needs_hive_log(name: str, names: Collection[str]) -> bool:
     )
 
 
-def check_parents(store: FileStore, directory: str) -> None:
-    """Raise `InputError` if `directory` is a partition of such a table, or an Iceberg table's `data` directory."""
-    root = os.path.realpath(directory) if store.is_local else directory
-    while "=" in posixpath.basename(root):
-        root = posixpath.dirname(root)
-        for name in "_delta_log", "_spark_metadata":
-            if _list_names(store, f"{root}/{name}"):
-                check_entry_names(root, [name])
-    if posixpath.basename(root) == "data" and (parent := posixpath.dirname(root)):
-        metadata_directory = posixpath.join(parent, "metadata")
-        check_entry_names(metadata_directory, _list_names(store, metadata_directory))
+def check_parents(store: FileStore, directory: str, files: Collection[DataFile], child: str = "") -> None:
+    """Raise `InputError` if `directory` is inside a table whose metadata may exclude some of its `files`.
+
+    With `child`, they are only the files of that entry of `directory`.
+    """
+    root = resolved = os.path.realpath(directory) if store.is_local else directory
+    while _TABLE_SUBDIRECTORY.fullmatch(posixpath.basename(root)) and (root := root.rpartition("/")[0]):
+        entries = _list_if_readable(store.list_directory, root)
+        check_entry_names(root, entries.keys() & _MARKERS)
+        check_metadata_directories(store.list_directory, root, entries)
+        for file_list in find_file_lists(entries).values():
+            paths = [resolved + file.path.removeprefix(directory) for file in files]
+            check_file_list(file_list, f"{resolved}/{child}".rstrip("/"), paths)
 
 
 def find_uncommitted_names(directory: Directory) -> set[str]:
@@ -115,8 +155,8 @@ def find_uncommitted_names(directory: Directory) -> set[str]:
     return excluded_names
 
 
-def _list_names(store: FileStore, directory: str) -> list[str]:
+def _list_if_readable(list_directory: Callable[[str], Directory], path: str) -> Directory:
     try:
-        return list(store.list_directory(directory))
+        return list_directory(path)
     except (FileNotFoundError, NotADirectoryError, PermissionError):  # Credentials may be limited to the snapshot.
-        return []
+        return {}

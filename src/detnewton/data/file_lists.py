@@ -1,0 +1,89 @@
+"""Files that list a directory's data files, such as Parquet's `_metadata` and the manifests of Redshift and Athena."""
+
+import re
+from collections import Counter
+from collections.abc import Collection
+from functools import lru_cache
+from typing import NamedTuple
+from urllib.parse import unquote
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.data.data_file import DataFile, Directory
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.names import FileFormat, is_auxiliary, parse_file_name
+from detnewton.errors import InputError
+
+_FILE_LIST_NAME = re.compile(
+    r"(?!_common_metadata$|_manifest\.json$|\.)(_(.*[-_.])?(metadata|files|file_?list|index)|.*manifest)"
+    r"(\.(json|csv|txt))?",
+    re.IGNORECASE,
+)
+"""`_common_metadata` has only a schema, and `_manifest.json` has its own check."""
+_SEPARATOR = re.compile(r'[\x00-\x1f",]+')
+_MAX_CSV_LIST_BYTES = 2**24
+
+
+class FileList(NamedTuple):
+    path: str
+    relative_paths: frozenset[str]
+    """Relative to the list's directory, without percent-encoding."""
+
+
+def find_file_lists(directory: Directory) -> dict[str, FileList]:
+    """Return, by name, the files that are named like a list and have the path of a data file below `directory`."""
+    file_lists = {}
+    for name in (name for name in directory if name[0] == "_" or "manifest" in name.lower()):
+        file = directory[name]
+        if file and _FILE_LIST_NAME.fullmatch(name) and (paths := _select_own_paths(_read_paths(file), directory)):
+            file_lists[name] = FileList(file.path, paths)
+    return file_lists
+
+
+def check_file_list(file_list: FileList, scope: str, paths: Collection[str]) -> None:
+    """Raise `InputError` unless `paths` are exactly the listed files at or below the path `scope`."""
+    root = file_list.path.rpartition("/")[0] + "/"
+    actual, prefix = {unquote(path.removeprefix(root)) for path in paths}, unquote(f"{scope}/".removeprefix(root))
+    expected = {path for path in file_list.relative_paths if f"{path}/".startswith(prefix)}
+    if differences := actual ^ expected:
+        path = min(differences)
+        cause = f"not {path}, which may hold removed or uncommitted rows" if path in actual else f"{path} is absent"
+        raise InputError(
+            f"{file_list.path} lists the current data files, but {cause}: "
+            "make the files match the list, or delete the list if it is outdated"
+        )
+
+
+def _select_own_paths(paths: Collection[str], directory: Directory) -> frozenset[str]:
+    """A list may have the absolute paths of another copy, so its base is what precedes the names in `directory`."""
+    names, bases = set(map(unquote, directory if paths else ())), Counter[str]()
+    for path in paths:
+        bases.update(path[: match.start()] for match in re.finditer("[^/]+", path) if match[0] in names)
+    if not bases:
+        return frozenset()
+    base = max(bases, key=lambda item: (bases[item], item))
+    relative_paths = (path.removeprefix(base) for path in paths if path.startswith(base))
+    return frozenset(path for path in relative_paths if not path.startswith("/") and "://" not in path)
+
+
+@lru_cache(maxsize=256)
+def _read_paths(file: DataFile) -> frozenset[str]:
+    if not file.size or (file.format is FileFormat.CSV and file.size > _MAX_CSV_LIST_BYTES):
+        return frozenset()
+    with translate_read_errors(f"file list {file.path}"), file.open_input() as source:
+        content = source.read()
+        if content.startswith(b"PAR1"):
+            metadata = pq.read_metadata(pa.BufferReader(content))
+            texts = {metadata.row_group(index).column(0).file_path for index in range(metadata.num_row_groups)}
+        else:
+            texts = set(_SEPARATOR.split(content.decode(errors="replace").replace("\\/", "/")))
+    cells = {unquote(text).strip().removeprefix("./") for text in texts} - {""}
+    paths = frozenset(filter(_is_data_path, cells))
+    # A CSV file with more than paths and a header is data.
+    return frozenset() if file.format is FileFormat.CSV and len(cells) > len(paths) + 1 else paths
+
+
+def _is_data_path(path: str) -> bool:
+    name = path.rpartition("/")[2]
+    return parse_file_name(name)[1] is not None and not is_auxiliary(name)
