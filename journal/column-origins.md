@@ -7,7 +7,7 @@ A missing cell became 0 and its indicator was penalized, so [0.1% of nulls remov
 
 ## Options
 
-Only the chosen one was built. The others were rejected by argument.
+Only the last two were built. The others were rejected by argument.
 
 | Option | Assessment |
 |---|---|
@@ -15,10 +15,16 @@ Only the chosen one was built. The others were rejected by argument.
 | Fill with 0, and penalize `b - a * origin` | Cached rows never change. But the penalty is not diagonal, so the lasso solver, the bound and the replay formula all change, and the two columns remain nearly collinear in float32 |
 | Fill with the mean | Independent of the splits. One cell of 1e12 among 100,000 prices moves it to 1e7, which causes the same bug in a column that had none |
 | Fill with the minimum | Exact and independent of the splits. One time of 0 restores the bug |
-| Fill with an estimate of the median | Chosen. It is one of the cells, so it moves exactly with an added constant, and an integer column stays exact in float32 |
+| Fill with the median of the splits' medians | It cured the slope, but depended on the splits. All 6 cases of `test_model_does_not_depend_on_files_row_groups_or_workers` failed, one with a coefficient of 0.972 instead of 0.912. I had guessed that the effect was negligible |
+| Fill with the median of a mergeable sketch | Chosen |
 
-The profile round already decodes the numeric columns. A split now reports three quantiles of each, from a strided sample, and the leader
-merges those of the 64 largest splits of each snapshot. It no longer stops reading a column at its first missing cell. That cost was not measured.
+The profile round already decodes the numeric columns. A split now reports, for each, the four lowest and the four highest distinct
+values with their counts, and the count, mean and variance of the other cells. Merging these loses nothing. The estimate is the exact median
+of a column with few values or mostly zeros, and about the mean without the sentinels otherwise. It is rounded like the cells, to an
+integer or a float32, so that the tiles need no further rounding errors.
+
+A sketch took 11 ns a cell for float64 and 22 ns for float32, in one run on a busy machine, and the profile no longer stops reading a column at its
+first missing cell. Merging 2,000 splits of 400 columns took 0.5 s. The effect on a whole retrain was not measured.
 
 The encoding is part of the key of cached rows, so a retrain keeps the published model's origin while it is within two widths of the
 range between the outer quantiles. That also keeps the fill value 0 of a model of release 0.4.0 for a column near 0.
@@ -38,5 +44,5 @@ The first version missed that the loader fills a column that a file lacks on a p
 
 - A column that drifts leaves its origin behind. By calculation, the event time in a window of W hours causes one reload every 1.7 W hours.
   Replacing the fill values in cached tiles would avoid that, but also needs new moments, hashes and rounding errors for each chunk.
-- The origin depends on the splits and on the previous model, so two retrains of the same files can have slightly different objectives.
-  Each model states its own.
+- The origin depends on the previous model, so two retrains of the same files can have different objectives. Each model states its own.
+- More than four distinct extreme values on one side move the origin as they move a mean.

@@ -15,3 +15,5 @@ to keep output such as `_quarantine` out of a table. Those snapshots would have 
 `tests/data/test_snapshots.py`.
 
 **Cost.** `_backup` beside `eu` and `us` must be renamed to `.backup`. Such directories are now listed. Not measured.
+
+**Replaced** by [one rule for such directories](table-metadata.md).

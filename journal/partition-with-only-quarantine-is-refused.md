@@ -11,3 +11,5 @@ A model that wrote none of the code found it, testing [the refusal of `_unknown`
 
 **Cost.** `us/_other/a.csv` beside `eu/a.csv` is skipped again, because only its name differs from `us/_quarantine/a.csv`. That case of
 `test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_error` is now an expected failure.
+
+**Replaced** by [one rule for such directories](table-metadata.md).

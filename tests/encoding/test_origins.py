@@ -8,9 +8,10 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
+from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import compute_feature
 from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.objective.origins import QuantileSum, assign_origins
+from detnewton.objective.origins import assign_origins
 from tests.encoding.test_training import compute_encoded_gap, publish_snapshot, run_cluster, write_frames
 from tests.support.commands import run_command
 
@@ -79,7 +80,7 @@ def test_column_that_an_older_snapshot_lacks_has_its_origin_there(tmp_path):
 
 
 def choose_origin(parts, previous_origin=None):
-    total = QuantileSum()
+    total = SketchSum()
     for values in parts:
         total.add_values("x", np.array(values, float))
     encoding, previous = (
@@ -94,9 +95,19 @@ def test_origin_ignores_outliers_and_the_order_of_the_parts():
     assert 1045 <= origin <= 1055
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_origin_moves_with_a_constant_and_not_with_the_division_into_parts(seed):
+    generator = np.random.default_rng(seed)
+    values = generator.lognormal(size=2000) * (generator.random(2000) < generator.uniform(0.2, 1.5))
+    values = [values, values.round(), values > 1][seed % 3]
+    shift = generator.integers(-(10**6), 10**6) / 4
+    parts = np.split(np.sort(values + shift), np.sort(generator.integers(0, 2000, 300)))
+    assert choose_origin(parts) - shift == pytest.approx(choose_origin([values]) or 0, abs=1e-8)
+
+
 @pytest.mark.parametrize(("previous_origin", "expected"), [(1001, 1001), (1150, 1150), (5000, 1050), (1, 1050)])
 def test_previous_origin_is_kept_only_near_the_cells(previous_origin, expected):
-    assert choose_origin([range(1000, 1100)], previous_origin) == expected
+    assert choose_origin([range(1000, 1101)], previous_origin) == expected
 
 
 def test_float32_column_does_not_round_the_origin():

@@ -21,10 +21,10 @@ from detnewton.data.tables import is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import convert_to_category, find_category_value
 from detnewton.objective.float32_integers import round_to_float32
 from detnewton.objective.inexact_types import InexactType
-from detnewton.objective.origins import QuantileSum
 from detnewton.objective.profile import (
     MAX_CATEGORY_LENGTH,
     MAX_PROFILED_CATEGORY_COUNT,
@@ -57,7 +57,7 @@ def profile_split(
     categorical_names = [name for name in counts if name in stored_names]
     numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
     role_names = [] if settings.weight is None else [settings.weight]
-    quantiles = QuantileSum()
+    sketches = SketchSum()
     missing_columns, row_count, weight_sums = set(), 0, []
     float32_names = set()
     with translate_read_errors(f"file {table.path}"):
@@ -75,7 +75,7 @@ def profile_split(
                 weight_span = replace(part, read_columns=partial(map, {name: column}.get))
                 weight_sums.append(cells.read_weights(weight_span, name).sum())
             for name, part, column in read_column_parts(span, numeric_names):
-                quantiles.add_values(name, values := cells.convert_column(column, name, part, allows_missing=True))
+                sketches.add_values(name, values := cells.convert_column(column, name, part, allows_missing=True))
                 if np.isnan(values).any():
                     missing_columns.add(name)
                 report_progress()
@@ -101,7 +101,7 @@ def profile_split(
         size=SplitSize(row_count, math.fsum(weight_sums) if role_names else float(row_count)),
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
-        quantiles=quantiles.merge_columns(),
+        sketches=sketches.merge_columns(),
         typed_spellings={name: list(kept_counts[name]) for name in typed_names},
         float32_spellings={
             name: [item for item in kept_counts[name] if round_to_float32(find_category_value(item))]

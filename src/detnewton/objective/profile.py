@@ -12,11 +12,11 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
+from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import find_category_value
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.float32_integers import Float32Integer, round_to_float32
 from detnewton.objective.inexact_types import InexactType, find_alias
-from detnewton.objective.origins import ColumnQuantiles, QuantileSum
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""
@@ -32,7 +32,7 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """For every categorical column: the row counts of its most frequent spellings."""
     missing_columns: list[str]
     """The columns that have a missing cell."""
-    quantiles: dict[str, ColumnQuantiles] = {}
+    sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
     typed_spellings: dict[str, list[str]] = {}
     """By column: the spellings that occur only as numbers or booleans, never as text."""
@@ -154,19 +154,19 @@ class ProfileSum:
         self._vocabularies: dict[str, _Vocabulary] = defaultdict(_Vocabulary)
         self._missing_columns: set[str] = set()
         self._row_count = 0
-        self.quantiles = QuantileSum()
+        self.sketches = SketchSum()
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
         self._row_count += profile.size.row_count or 0
-        self.quantiles.add_columns(profile.quantiles)
+        self.sketches.add_columns(profile.sketches)
         for name in profile.category_counts:
             self._vocabularies[name].add_column(profile, name)
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
         self._row_count += other._row_count
-        self.quantiles.add_columns(other.quantiles.merge_columns())
+        self.sketches.add_columns(other.sketches.merge_columns())
         for name, vocabulary in other._vocabularies.items():
             self._vocabularies[name].add_vocabulary(vocabulary)
 
@@ -249,7 +249,7 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         size=sum_sizes([profile.size for profile in profiles]),
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
-        quantiles=total.quantiles.merge_columns(),
+        sketches=total.sketches.merge_columns(),
         typed_spellings=select_spellings(lambda v: v.counts.keys() - v.text_spellings),
         float32_spellings=select_spellings(lambda v: v.float32_spellings),
         exact_spellings=select_spellings(lambda v: v.exact_spellings),

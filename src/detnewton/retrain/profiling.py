@@ -113,7 +113,7 @@ class ProfileRound:
     def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
         total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
         encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
-        return assign_origins(encoding, total.quantiles.merge_columns(), previous_encoding)
+        return assign_origins(encoding, total.sketches.merge_columns(), previous_encoding)
 
     def sum_profiles(self) -> ProfileSum:
         total = ProfileSum()
