@@ -17,6 +17,7 @@ from tests.faults.harness.decimal_algebra import (
     unpack_matrix,
 )
 from tests.faults.harness.replayed_points import Pair, Point, ReplayedPoints, get_gradient_sum
+from tests.faults.harness.training_data import restore_coefficients
 
 _DIGIT_COUNT = 60
 _SMALLEST_SCALE = Decimal("1e-300")
@@ -59,7 +60,7 @@ class _Replay:
     def compute_model_error(self):
         """Section 4. Each entry is compared by itself, because the intercept may dwarf the coefficients."""
         model = self._stored.record["model"]
-        ordered = [value for _, value in sorted(zip(model["feature_names"], model["coefficients"], strict=True))]
+        ordered = [value for _, value in sorted(zip(model["feature_names"], restore_coefficients(model), strict=True))]
         actual = convert_vector([*ordered, model["intercept"]])
         origin = 0 * self._origin if self._decision["restarts_cold"] else self._origin
         move = -Decimal(self._decision["length"]) * self._recorded_step

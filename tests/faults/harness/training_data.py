@@ -61,8 +61,22 @@ def find_window(snapshots, snapshot, requested_settings):
 def compute_gap(files, model):
     """Return the model's relative distance from the optimal objective on `files`, by an independent solver."""
     sources = tuple((file.path, file.decay) for file in files)
-    dataset, optimum = _solve_optimum(sources, tuple(model["feature_names"]), model["l2"])
-    return compute_objective(dataset, model["l2"], model["coefficients"], model["intercept"]) / optimum - 1
+    dataset, optimum = _solve_optimum(sources, tuple(model["feature_names"]), model["l2"], _list_origins(model))
+    return compute_objective(dataset, model["l2"], restore_coefficients(model), model["intercept"]) / optimum - 1
+
+
+def restore_coefficients(model):
+    """Return the coefficients of the objective in docs/training.md, in which a missing cell is its column's origin."""
+    coefficients = list(model["coefficients"])
+    for value_index, indicator_index, origin in _list_origins(model):
+        coefficients[indicator_index] -= coefficients[value_index] * origin
+    return coefficients
+
+
+def _list_origins(model):
+    columns = [column for column in (model.get("encoding") or {}).get("columns", []) if "origin" in column]
+    find_index = model["feature_names"].index
+    return tuple((find_index(item["name"]), find_index(f"{item['name']}=missing"), item["origin"]) for item in columns)
 
 
 @cache
@@ -71,7 +85,9 @@ def _read_weights(path):
 
 
 @cache
-def _solve_optimum(sources, feature_names, l2):
+def _solve_optimum(sources, feature_names, l2, origins):
     weights = np.concatenate([decay * _read_weights(path) for path, decay in sources])
     dataset = replace(read_dataset([path for path, _ in sources], feature_names), weights=weights)
+    for value_index, indicator_index, origin in origins:
+        dataset.features[:, value_index] += origin * dataset.features[:, indicator_index]
     return dataset, compute_objective(dataset, l2, *solve_reference(dataset, l2))
