@@ -13,8 +13,8 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
 from detnewton.objective.categories import InexactCategoryError, canonicalize_category, resolve_category_type
+from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
-from detnewton.objective.origins import ColumnQuantiles, QuantileSum
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""
@@ -30,7 +30,7 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """For every categorical column: the row counts of its most frequent spellings."""
     missing_columns: list[str]
     """The columns that have a missing cell."""
-    quantiles: dict[str, ColumnQuantiles] = {}
+    sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
 
 
@@ -67,21 +67,21 @@ class ProfileSum:
         self._counts: dict[str, Counter[str]] = defaultdict(Counter)
         self._missing_columns: set[str] = set()
         self._row_count = 0
-        self.quantiles = QuantileSum()
+        self.sketches = SketchSum()
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
         self._row_count += profile.size.row_count or 0
         for name, counts in profile.category_counts.items():
             self._counts[name].update(counts)
-        self.quantiles.add_columns(profile.quantiles)
+        self.sketches.add_columns(profile.sketches)
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
         self._row_count += other._row_count
         for name, counts in other._counts.items():
             self._counts[name].update(counts)
-        self.quantiles.add_columns(other.quantiles.merge_columns())
+        self.sketches.add_columns(other.sketches.merge_columns())
 
     def compute_category_shares(self) -> dict[str, dict[str, float]]:
         """Return the share of the rows that has each of the most frequent spellings, by column."""
@@ -145,5 +145,5 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         size=sum_sizes([profile.size for profile in profiles]),
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
-        quantiles=total.quantiles.merge_columns(),
+        sketches=total.sketches.merge_columns(),
     )
