@@ -14,7 +14,9 @@ from tests.support.models import build_encoded_model
 TEXTS = "New York", "Zürich", "Việt Nam", "한국", "a.b*(c", "हिंदी", "true", "NA", "None", "it's", "a\\b", "a  c "
 INTEGERS = "0", "1", "7", "-30", "1200"
 COLUMNS = {
-    "text": InputColumn("x", (*TEXTS, "007", "8", "1.1", "1.10"), True, category_type=CategoryType.TEXT),
+    "text": InputColumn(
+        "x", (*TEXTS, "007", "8", "01.1", "1.1", "1.10", "7.50"), True, category_type=CategoryType.TEXT
+    ),
     "integer": InputColumn("x", INTEGERS, True, category_type=CategoryType.INTEGER),
     "boolean": InputColumn("x", ("No", "Yes"), category_type=CategoryType.BOOLEAN),
     "no category": InputColumn("x", (), category_type=CategoryType.TEXT),

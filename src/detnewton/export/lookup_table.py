@@ -54,7 +54,8 @@ def build_lookup_table(term: CategoryTerm) -> dict[str, float]:
     """Return the text of each listed cell that is not unseen, with its coefficient, or NaN if `Model` refuses it."""
     cells: dict[str, object] = {}
     for cell in itertools.chain(_CASED_WORDS, _list_cells(term)):
-        cells.setdefault(str(cell), cell)
+        if isinstance(cell, str) or str(cell) not in cells:  # `Model` may refuse a number whose text it accepts.
+            cells[str(cell)] = cell
     table = {}
     for text, cell in cells.items():
         try:
@@ -90,8 +91,8 @@ def _list_cells(term: CategoryTerm) -> Iterator[object]:
         value = find_category_value(text)
         if isinstance(value, int) or (isinstance(value, float) and not category_type):
             yield from _list_number_cells(value)
-        elif isinstance(value, float):
-            yield Decimal(text.replace(",", "."))  # Python writes the decimal 0.0000001 as 1E-7.
+        elif isinstance(value, float) and "E" in str(number := Decimal(text.replace(",", "."))):
+            yield number  # Python writes the decimal 0.0000001 as 1E-7.
 
 
 @np.errstate(over="ignore")
