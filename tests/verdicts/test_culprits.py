@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts.test_judge import build_hour, start_trainer
 from tests.verdicts.trainer import Hour, Trainer
 
@@ -66,7 +65,6 @@ def test_a_small_change_of_units_needs_one_override():
         trainer.publish_result(result)
 
 
-@expect_known_issue("a shifted mean is not checked, because healthy timestamps shift too")
 @pytest.mark.parametrize(
     "transform",
     [lambda values: np.full_like(values, -9.0), lambda values: values + 273.15],
@@ -75,7 +73,7 @@ def test_a_small_change_of_units_needs_one_override():
 def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform):
     trainer, hours = start_trainer(window=4)
     result = trainer.run_retrain([*hours, change_column(build_hour(6), "relevance", transform), build_hour(7)])
-    check_expectation((result.violations, list(result.skipped)) == ([], ["hour-6"]), result.skipped)
+    assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
 
 
 @pytest.mark.parametrize("window", [2, 4])

@@ -123,11 +123,10 @@ def test_a_rescaled_offset_that_the_features_explain_entirely_is_rejected():
     check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")
 
 
-@expect_known_issue("without a model in service, nothing measures the harm to the other snapshots")
 @pytest.mark.parametrize(("factor", "shift"), [(10, 0), (1, 20)])
 def test_a_first_window_skips_an_older_hour_with_a_small_change_of_units(factor, shift):
     window = [test_judge.build_hour(number) for number in range(4)]
     change_column(window[1], "relevance", lambda values: factor * values + shift)
     result = Trainer(window=4).run_retrain(window)
     coefficient = result.model.coefficients[result.model.feature_names.index("relevance")]
-    check_expectation(list(result.skipped) == ["hour-1"], f"a coefficient of {coefficient:.3f}, against a true 1")
+    assert (list(result.skipped), coefficient) == (["hour-1"], pytest.approx(1, abs=0.1))

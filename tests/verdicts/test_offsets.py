@@ -236,11 +236,18 @@ def test_a_first_window_accepts_an_hour_whose_offset_corrects_for_another_sampli
     assert (result.violations, result.skipped) == ([], {})
 
 
-@pytest.mark.parametrize("lifts", [(0, -2, 0), (-2, 0), (-2, -2, 0, 0)], ids=str)
+@pytest.mark.parametrize("lifts", [(0, -2, 0), (-1.3, 0), (-1.3, -1.3, 0, 0)], ids=str)
 def test_a_first_window_with_an_offset_skips_the_hours_that_have_lost_clicks(lifts):
     hours = [build_hour(number, lift=lift) for number, lift in enumerate(lifts)]
     result = Trainer(window=4, offset="offset").run_retrain(hours)
     assert (result.violations, sorted(result.skipped)) == ([], [f"hour-{n}" for n, lift in enumerate(lifts) if lift])
+
+
+@pytest.mark.parametrize("lifts", [(-2, 0), (-2, -2, 0, 0)], ids=str)
+def test_a_first_window_with_an_offset_is_rejected_if_either_half_may_have_the_wrong_click_rate(lifts):
+    hours = [build_hour(number, lift=lift) for number, lift in enumerate(lifts)]
+    [violation] = Trainer(window=4, offset="offset").run_retrain(hours).violations
+    assert "contradict each other" in violation
 
 
 @expect_known_issue("the information includes what an offset that corrects for sampling predicts")

@@ -33,7 +33,7 @@ def test_a_small_hour_is_rejected_and_a_large_one_is_published(seed):
 @pytest.mark.parametrize(
     ("segment_share", "served_row_count", "hour_count"), [(0.04, 200_000, 1), (0.12, 200_000, 1), (0.04, 250_000, 6)]
 )
-def test_a_small_hour_with_a_clickless_segment_is_published(segment_share, served_row_count, hour_count):
+def test_a_small_hour_with_a_clickless_segment_passes_the_loss_check(segment_share, served_row_count, hour_count):
     generator, trainer = np.random.default_rng(0), Trainer()
 
     def run_retrain(number, row_count):
@@ -47,7 +47,8 @@ def test_a_small_hour_with_a_clickless_segment_is_published(segment_share, serve
     served = run_retrain(0, served_row_count)
     for number in range(1, hour_count + 1):
         trainer.publish_result(served)
-        assert run_retrain(number, 25_000).violations == []
+        violations = run_retrain(number, 25_000).violations
+        assert ["the segment segment=1" in item for item in violations] == [True] * (segment_share > 0.05)
 
 
 def test_a_segment_whose_clicks_have_stopped_is_no_extrapolation():

@@ -11,7 +11,6 @@ from detnewton import Model
 from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
 from tests.support.commands import run_command
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
@@ -174,7 +173,7 @@ def test_many_damaged_hours_do_not_stop_the_next_one(start_cluster, hours):
 
 
 LABEL_DEFECTS = {
-    "inverted": (lambda labels: 1 - labels, "normalized entropy rose"),  # The click rate rises less than 4 times.
+    "inverted": (lambda labels: 1 - labels, "its labels are inverted"),
     "all clicks": (np.ones_like, "clicks are inflated"),
     "zeroed": (np.zeros_like, "clicks are missing"),
     "shuffled": (lambda labels: np.roll(labels, 1), "normalized entropy rose"),
@@ -224,10 +223,10 @@ def test_train_skips_an_inverted_snapshot_that_would_cancel_the_named_one(hours)
     corrupt_labels(hours, "hour-1", "inverted")
     model, stderr = train_window(hours, "hour-2", 2)
     assert model.older_snapshots == []
-    assert "the window skips hour-1: its labels are inverted" in stderr and "warning" not in stderr
+    assert "the window skips hour-1: its labels are inverted" in stderr
+    assert "which a cluster would reject: snapshots 'hour-2' and 'hour-1' contradict each other" in stderr
 
 
-@expect_known_issue("a cluster has no baseline that shows which of two opposite snapshots is inverted")
 def test_first_window_of_two_does_not_publish_a_cancelled_model(hours, start_cluster):
     generator = np.random.default_rng(0)
     for path in hours.list_paths("hour-1", "hour-2"):
@@ -237,8 +236,9 @@ def test_first_window_of_two_does_not_publish_a_cancelled_model(hours, start_clu
     corrupt_labels(hours, "hour-1", "inverted")
     client = start_cluster(hours.root, replica_count=1).client
     status = client.wait_for_retrain(client.submit_retrain("hour-2", window=2), timeout_seconds=60)
-    largest = max(map(abs, client.get_model().coefficients)) if status.state == "published" else None
-    check_expectation(largest is None or largest > 0.3, largest)
+    assert status.state == "rejected" and "'hour-2' and 'hour-1' contradict each other" in status.reason
+    client.override_gate(status.id)
+    assert compute_model_gap(client.get_model(), hours.list_paths("hour-2")) <= 1e-8
 
 
 def test_the_verdicts_of_train_do_not_depend_on_earlier_runs(hours, tmp_path):

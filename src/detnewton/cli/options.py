@@ -197,6 +197,13 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
         "--gate", action=argparse.BooleanOptionalAction, help="reject a clearly worse model (default: on)"
     )
     group.add_argument(
+        "--segments",
+        type=_split_list,
+        action="extend",
+        metavar="COLUMNS",
+        help="comma-separated columns that are not features, but whose clicks the gate checks by value",
+    )
+    group.add_argument(
         "--gate-min-click-ratio", type=float, metavar="RATIO", help="reject below this share of the expected clicks"
     )
     group.add_argument(

@@ -16,6 +16,7 @@ import xxhash
 from detnewton.data import cells
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.roles import RoleReader
+from detnewton.data.segment_columns import join_segment_parts, read_segment_parts
 from detnewton.data.table_file import BATCH_ROW_COUNT, RowSpan
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSummary
@@ -25,7 +26,7 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.parquet.fields import SCRATCH_BYTES, STACK_SHAPE, Job
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
 from detnewton.numerics.sampling import sample_rows
-from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 
 _TASK_BYTES = 15 * 2**20
@@ -46,6 +47,8 @@ class ColumnPlan:
 
     feature_names: tuple[str, ...]
     input_names: list[str]
+    segment_names: dict[str, bool]
+    """The columns of the setting `segments`, and whether the file has each."""
     indexes: dict[str, int]
     """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
@@ -90,6 +93,12 @@ class Segment:
             roles = self.roles.read_columns(self.span)
             return *roles, sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
 
+    def read_segment_parts(self, name: str) -> list[SegmentColumn]:
+        if not self.plan.segment_names[name]:
+            return [SegmentColumn([], np.zeros(self.span.row_count, np.uint8))]
+        with translate_read_errors(self.context):
+            return list(read_segment_parts(self.span, name))
+
     def read_features(self, columns: Iterable[int], is_checked: bool = False) -> Iterator[np.ndarray]:
         names = [self.plan.feature_names[column] for column in columns]
         with translate_read_errors(self.context):
@@ -119,6 +128,13 @@ class Chunk:
     def peak_byte_count(self) -> int:
         """While it is loaded, without `THREAD_BUFFER_BYTES` for each thread."""
         return sum(segment.peak_byte_count for segment in self.segments)
+
+    def read_segment_columns(self) -> list[SegmentColumn]:
+        """Return the columns of the setting `segments`."""
+        return [
+            join_segment_parts([part for item in self.segments for part in item.read_segment_parts(name)])
+            for name in self.segments[0].plan.segment_names
+        ]
 
 
 @dataclass(frozen=True)
@@ -153,13 +169,20 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
 
 
 class ChunkLoader:
-    def __init__(self, chunk: Chunk, roles: Iterable[tuple[np.ndarray, ...]], memory: TileMemory) -> None:
+    def __init__(
+        self,
+        chunk: Chunk,
+        roles: Iterable[tuple[np.ndarray, ...]],
+        segment_columns: list[SegmentColumn],
+        memory: TileMemory,
+    ) -> None:
         """`roles` has the result of `read_roles` for each segment."""
         self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
         labels, weights, offsets, is_held_out = map(np.concatenate, zip(*roles, strict=True))
         self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
         feature_count = len(self._plan.feature_names)
         self._builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
+        self._segment_columns = segment_columns
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
         self._jobs, self._job_bounds = self._plan_jobs()
 
@@ -187,6 +210,8 @@ class ChunkLoader:
         for segment in self._segments:
             segment.span.retain_rows(range(0))
         rows = SplitRows([self._builder], len(columns))
+        for column in self._segment_columns:
+            rows.add_segment_column(column)
         if not self._plan.allows_missing:
             rows.absent_column = min((i for item in self._segments for i in item.plan.absent_indexes), default=None)
         return rows, ChunkSummary(

@@ -50,6 +50,7 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     roles = get_role_columns(settings)
     check_columns(table, roles)
     reserved = {*_list_index_columns(table), *map(table.resolve_name, settings.reserved_columns or ())}
+    reserved.update(map(table.resolve_name, set(settings.segments or ()).difference(settings.categorical)))
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:

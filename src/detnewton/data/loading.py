@@ -360,9 +360,10 @@ class SplitReader:
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
+            segment_columns = chunk.read_segment_columns()
             lock = threading.Lock() if self.has_large_pages else None
             segments = [replace(item, span=encode_span(item.span, self._encoding, lock)) for item in chunk.segments]
-            loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
+            loader = ChunkLoader(replace(chunk, segments=segments), roles, segment_columns, memory)
             return loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
 
     def check_unchanged(self) -> None:
@@ -421,7 +422,12 @@ def _plan_columns(
         [name for name in inputs if inputs[name] in categorical_names],
     )
     absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
+    segment_names = dict.fromkeys(settings.segments or (), False)
     try:
+        for name in match_columns(table, segment_names).values():
+            check_columns(table, [], [name])
+            segment_names[name] = True
+        check_columns(table, [], list(segment_names))
         extra_names = [name for name in select_features(table, settings) if name not in inputs]
         mismatch = None
         if absent_indexes or extra_names:
@@ -438,16 +444,17 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
-    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names)
     encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,
-        input_names=list(inputs),
+        input_names=list(inputs | match_columns(table, list(filter(segment_names.get, segment_names)))),
+        segment_names=segment_names,
         indexes=indexes,
         absent_indexes=absent_indexes,
         flat_names=list(map(flat_names.get, feature_names)),
         item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
-        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names)),
+        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names)) + len(segment_names),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
         indicator_names={feature.name for feature in encoded_features if feature.kind is FeatureKind.MISSING},

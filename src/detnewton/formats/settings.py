@@ -77,6 +77,8 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """With "indicator", a null or NaN cell becomes 0 and sets an indicator feature."""
     categorical: tuple[str, ...] = ()
     """Names or glob patterns of the selected columns that are one-hot encoded."""
+    segments: tuple[str, ...] | UnsetType = UNSET
+    """Columns whose clicks the release gate checks by value. They are features only if another setting names them."""
 
     @property
     def needs_encoding(self) -> bool:

@@ -19,6 +19,12 @@ class ColumnMoments:
     maxima: np.ndarray
 
 
+def find_two_valued_columns(moments: ColumnMoments) -> np.ndarray:
+    """Return the mask of the columns with at most two values. Only they reach the largest variance for their range."""
+    max_variances = (moments.maxima - moments.means) * (moments.means - moments.minima)
+    return np.asarray(moments.variances >= (1 - 1e-4) * max_variances)
+
+
 def combine_moments(parts: list[ColumnMoments], feature_count: int) -> ColumnMoments:
     """Return the moments of the union of `parts`. A constant column has its value as mean and variance 0, exactly."""
     parts = [part for part in parts if part.weight_sum > 0]

@@ -5,7 +5,7 @@ data. Threads process whole slices and the results are added in order, so they d
 """
 
 import math
-from functools import cache
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +36,14 @@ class SliceSums(NamedTuple):
     """Of every row, held-out ones included, in float32."""
 
 
+class SegmentColumn(NamedTuple):
+    """A column of the setting `segments`."""
+
+    names: list[str]
+    codes: np.ndarray
+    """Each row's index in `names`, or their number if the row has another value."""
+
+
 class RowSlice:
     """Remembers its results at the points of the last call, which the next round mostly asks for again."""
 
@@ -43,6 +51,11 @@ class RowSlice:
         self.block = block
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
+        self.segment_columns: list[SegmentColumn] = []
+
+    @cached_property
+    def max_click_weight(self) -> float:
+        return float((self.block.weights * self.block.labels).max())
 
     def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         keys = [point.tobytes() for point in points]
@@ -76,6 +89,12 @@ class SplitRows:
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
+
+    def add_segment_column(self, column: SegmentColumn) -> None:
+        bounds = np.cumsum([part.block.row_count for part in self.slices])
+        for part, codes in zip(self.slices, np.split(column.codes, bounds[:-1]), strict=True):
+            part.segment_columns.append(SegmentColumn(column.names, codes))
+        self.byte_count += column.codes.nbytes
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:

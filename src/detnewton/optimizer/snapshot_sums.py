@@ -5,7 +5,9 @@ They come from the loader's moments and the gradient pass's margins. Weights are
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from operator import itemgetter
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -13,9 +15,13 @@ import numpy as np
 from detnewton.numerics.metrics import compute_statistics
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.row_block import RowBlock
-from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.split_rows import RowSlice, SliceSums, SplitRows
+from detnewton.optimizer.column_modes import ColumnModes, combine_modes, sample_repeated_values
 from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums, combine_losses, sum_losses
 from detnewton.optimizer.row_sample import sample_rows
+from detnewton.optimizer.segment_sums import SegmentSums, combine_segments, sum_segments
+
+_Part = TypeVar("_Part")
 
 _SCORED_ROW_COUNT = 2**17
 """Of each class of one snapshot on all workers together, if the snapshots are equally large."""
@@ -24,8 +30,10 @@ _SAMPLED_CELL_COUNT = 2**15
 _MIN_NONZERO_CELL_COUNT = 32
 """Of one column in a chunk's sample. A column that has fewer is read until it has as many."""
 _COLUMN_VECTOR_COUNT = 8
-_MAX_CLICK_SHIFT_SNAPSHOT_COUNT = 100
-"""A longer window sends no `ColumnSums.click_shifts`, which could exceed the size of a message."""
+_MODE_SAMPLE_COUNT = 256
+"""Of the rows of one snapshot on one worker, if the snapshots are equally large."""
+_MAX_DETAILED_SNAPSHOT_COUNT = 100
+"""Only the newest of the queried snapshots have click shifts, modes and segments, so that the sums fit in a message."""
 _MAX_OFFSET_MAGNITUDE = 30.0
 """`ScoreSums.offset_moments` clips larger offsets, so that one extreme cell cannot dominate them."""
 
@@ -62,6 +70,8 @@ class ScoreSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
 
     The regressors are 1, each model's margin without the offset, and the offset. None where `offset_moments` may be.
     """
+    segments: SegmentSums | None = None
+    """Of all rows instead of the sample."""
 
     def get_statistics(self) -> np.ndarray:
         return self.statistics.reshape(-1, SNAPSHOT_BINS.statistic_count).astype(np.float64)
@@ -94,11 +104,15 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     scores: dict[int, ScoreSums]
     columns: dict[int, ColumnSums]
     losses: LossSums | None = None
+    modes: dict[int, ColumnModes] = {}
+    """For `SnapshotQuery.score_ages`. Each split returns them once, with its moments."""
 
     def count_bytes(self) -> int:
         arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
         arrays += [item.offset_regression for item in self.scores.values() if item.offset_regression is not None]
         arrays += [item.click_shifts for item in self.columns.values() if item.click_shifts is not None]
+        arrays += [item.segments.values for item in self.scores.values() if item.segments]
+        arrays += [item.entries for item in self.modes.values()]
         return sum(array.nbytes for array in (*arrays, *(self.losses.list_arrays() if self.losses else ())))
 
     def is_well_formed(self, query: SnapshotQuery, feature_count: int, candidate_count: int, has_current: bool) -> bool:
@@ -112,7 +126,9 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         model_count = candidate_count + has_current
         return (
             (self.losses is None or self.losses.is_well_formed(query.snapshot_count, candidate_count, model_count))
-            and self.scores.keys() <= set(query.score_ages)
+            and self.scores.keys() | self.modes.keys() <= set(query.score_ages)
+            and all(item.is_well_formed(feature_count) for item in self.modes.values())
+            and all(item.segments.is_well_formed(feature_count) for item in scores if item.segments)
             and self.columns.keys() <= set(query.column_ages)
             and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
             and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
@@ -132,9 +148,10 @@ def combine_scores(parts: list[ScoreSums]) -> ScoreSums:
     )
     regressions = [part.offset_regression for part in parts if part.offset_regression is not None]
     regression = np.average(regressions, axis=0, weights=weights) if len(regressions) == len(parts) else None
-    return ScoreSums(
-        float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32), offset_moments, regression
-    )
+    segment_parts = [part.segments for part in parts if part.segments]
+    segments = combine_segments(segment_parts) if len(segment_parts) == len(parts) else None
+    statistics = statistics.astype(np.float32)
+    return ScoreSums(float(weights.sum()), (non_click_sum, click_sum), statistics, offset_moments, regression, segments)
 
 
 def combine_columns(parts: list[ColumnSums]) -> ColumnSums:
@@ -172,7 +189,8 @@ class SnapshotAccumulator:
         self._sums_losses = query is not None
         query = query or SnapshotQuery(1, [], [])
         self._score_ages, self._column_ages = set(query.score_ages), set(query.column_ages)
-        self._has_click_shifts = query.snapshot_count <= _MAX_CLICK_SHIFT_SNAPSHOT_COUNT
+        self._detailed_ages = set(sorted(self._score_ages | self._column_ages)[:_MAX_DETAILED_SNAPSHOT_COUNT])
+        self._mode_sample_share = _MODE_SAMPLE_COUNT * query.snapshot_count / max(window_row_count, 1)
         self._score_center = score_center or 0.0
         self._added_offset = added_offset
         self._stride = math.ceil(window_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
@@ -180,10 +198,23 @@ class SnapshotAccumulator:
         self._loss_parts: list[tuple[tuple[int, int], LossSums]] = []
         self._score_parts: list[tuple[int, tuple[int, int], ScoreSums]] = []
         self._column_parts: list[tuple[int, int, _ColumnPart]] = []
+        self._mode_parts: list[tuple[int, int, ColumnModes]] = []
+        self._segment_parts: list[tuple[int, tuple[int, int], SegmentSums]] = []
 
     def add_columns(self, age: int, split_index: int, rows: SplitRows) -> None:
         if age in self._column_ages and rows.moments.weight_sum > 0:
             self._column_parts.append((age, split_index, (rows.moments, _sum_magnitudes(rows), rows.absent_column)))
+        if age in self._score_ages and age in self._detailed_ages:
+            parts = sample_repeated_values(rows, math.ceil(self._mode_sample_share * rows.row_count))
+            self._mode_parts += [(age, split_index, part) for part in parts]
+
+    def add_segments(
+        self, age: int, split_index: int, rows: SplitRows, part: RowSlice, models: list[SliceSums]
+    ) -> None:
+        """`models` has the sums of `part`, a slice of `rows`, at the base and under the model in service, if any."""
+        if age in self._score_ages and age in self._detailed_ages and rows.moments.weight_sum > 0:
+            sums = sum_segments(part, rows.moments, part is rows.slices[0], models)
+            self._segment_parts.append((age, (split_index, part.block.first_row), sums))
 
     def add_margins(
         self,
@@ -212,18 +243,25 @@ class SnapshotAccumulator:
             self._score_parts.append((age, key, _sum_scores(values, block.offsets[sample.rows], center)))
 
     def build_sums(self) -> SnapshotSums | None:
-        score_parts, column_parts = defaultdict(list), defaultdict(list)
-        for age, _, sums in sorted(self._score_parts, key=itemgetter(0, 1)):
-            score_parts[age].append(sums)
-        for age, _, part in sorted(self._column_parts, key=itemgetter(0, 1)):
-            column_parts[age].append(part)
-        scores = {age: combine_scores(parts) for age, parts in score_parts.items()}
-        columns = {age: _encode_columns(parts) for age, parts in column_parts.items()}
-        if not self._has_click_shifts:
-            columns = {age: msgspec.structs.replace(sums, click_shifts=None) for age, sums in columns.items()}
+        scores = {age: combine_scores(parts) for age, parts in _group_by_age(self._score_parts).items()}
+        for age, segment_parts in _group_by_age(self._segment_parts).items():
+            if age in scores:
+                scores[age] = msgspec.structs.replace(scores[age], segments=combine_segments(segment_parts))
+        columns = {age: _encode_columns(parts) for age, parts in _group_by_age(self._column_parts).items()}
+        for age in columns.keys() - self._detailed_ages:
+            columns[age] = msgspec.structs.replace(columns[age], click_shifts=None)
+        modes = {age: combine_modes(parts) for age, parts in _group_by_age(self._mode_parts).items()}
         loss_parts = [sums for _, sums in sorted(self._loss_parts, key=itemgetter(0))]
         losses = combine_losses(loss_parts) if loss_parts else None
-        return SnapshotSums(scores, columns, losses) if scores or columns or losses else None
+        return SnapshotSums(scores, columns, losses, modes) if scores or columns or losses or modes else None
+
+
+def _group_by_age(parts: Sequence[tuple[int, object, _Part]]) -> dict[int, list[_Part]]:
+    """`parts` have an age and a sort key."""
+    groups = defaultdict(list)
+    for age, _, part in sorted(parts, key=itemgetter(0, 1)):
+        groups[age].append(part)
+    return groups
 
 
 def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) -> ScoreSums:

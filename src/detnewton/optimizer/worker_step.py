@@ -21,7 +21,7 @@ from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.split_rows import RowSlice, SplitRows
+from detnewton.numerics.split_rows import RowSlice, SliceSums, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
@@ -42,7 +42,8 @@ class WeightedRows:
 
 
 _MarginConsumer = Callable[[np.ndarray, list[np.ndarray], list[np.ndarray]], None]
-_SliceArguments = tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer, tuple[int, int]]
+_SumsConsumer = Callable[[list[SliceSums]], None]
+_SliceArguments = tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer, _SumsConsumer, tuple[int, int]]
 
 
 class _SliceResult(NamedTuple):
@@ -161,7 +162,8 @@ class WorkerStep:
                 slice_indices.extend([index] * len(rows.slices))
                 for position, part in enumerate(rows.slices):
                     add_margins = partial(snapshots.add_margins, age, decay, index, part.block)
-                    yield part, rows.moments, decay, owed, add_margins, (index, position)
+                    add_sums = partial(snapshots.add_segments, age, index, rows, part)
+                    yield part, rows.moments, decay, owed, add_margins, add_sums, (index, position)
 
         def evaluate_slice(item: _SliceArguments) -> _SliceResult:
             return _evaluate_slice(task, *item, row_count, hessian_sum, reservoir)
@@ -227,6 +229,7 @@ def _evaluate_slice(
     decay: float,
     owed_indices: list[int],
     add_margins: _MarginConsumer,
+    add_sums: _SumsConsumer,
     seed: tuple[int, int],
     row_count: int,
     hessian_sum: LocalHessianSum | None,
@@ -251,6 +254,7 @@ def _evaluate_slice(
         current = [] if task.current_point is None else [evaluations[id(task.current_point)].margins]
         validation = score_slice(task, part.block, [*candidates, *current], decay, row_count)
         add_margins(evaluations[id(task.base)].margins, candidates, current)
+        add_sums([evaluations[id(point)] for point in (task.base, task.current_point) if point is not None])
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins

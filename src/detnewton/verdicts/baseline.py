@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value
 from detnewton.formats.gate_baseline import GateBaseline, decode_gate_baseline, decode_legacy_window
+from detnewton.verdicts.named_table import NamedTable
 from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Bounds, Traffic, bound_click_rate
 from detnewton.verdicts.units import ColumnScales
 
@@ -114,6 +115,10 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     is_lost: bool = False
     """A model is in service, but its accepted snapshots are unknown."""
     widening: Widening | None = None
+    segments: NamedTable | None = None
+    """See `accept_segments`."""
+    profiles: NamedTable | None = None
+    """See `accept_profiles`."""
 
     def withdraw_snapshots(self, withdrawn: WithdrawnSnapshots) -> "Baseline":
         """Return what also holds for the model in service, whose own baseline has expired.

@@ -6,15 +6,12 @@ from functools import cache
 import numpy as np
 
 from detnewton.optimizer.reference import CurvatureModel
-from detnewton.optimizer.snapshot_sums import ColumnSums
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.units import DeviationChange
 
 _MIN_SIZE_RATIO = 1.5
-_MAX_OPPOSITE_COSINE = -0.5
-_MIN_OPPOSITE_STATISTIC = 25.0
 
 
 def find_harmful_changes(
@@ -71,20 +68,3 @@ def find_dominant_snapshots(comparison: LossComparison, ages: Collection[int]) -
         return bool(without and together and without.effective_size > _MIN_SIZE_RATIO * together.effective_size)
 
     return list(filter(is_dominant, ages))
-
-
-def are_labels_opposite(first: ColumnSums, second: ColumnSums, effective_sizes: tuple[float, float]) -> bool:
-    """Return whether the columns that are higher in one snapshot's clicks are lower in the other's."""
-    one, other = map(_compute_z_scores, (first, second), effective_sizes)
-    product = float(one @ other)
-    is_significant = product < -_MIN_OPPOSITE_STATISTIC - len(one)
-    return is_significant and product < _MAX_OPPOSITE_COSINE * float(np.linalg.norm(one) * np.linalg.norm(other))
-
-
-def _compute_z_scores(sums: ColumnSums, effective_size: float) -> np.ndarray:
-    """Return each column's z-score for the difference between its means in the clicks and in all rows."""
-    moments = sums.decode_values()[0]
-    with np.errstate(all="ignore"):
-        odds = np.divide(moments.click_weight_sum, moments.weight_sum - moments.click_weight_sum)
-        scores = (moments.click_means - moments.means) * np.sqrt(effective_size * odds / moments.variances)
-    return np.where(np.isfinite(scores), scores, 0.0)

@@ -6,14 +6,15 @@ stage reports all its unfit snapshots together.
 
 import dataclasses
 import math
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport
+from detnewton.formats.settings import compute_decay
 from detnewton.optimizer.loss_sums import LossField
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.responses import Response
@@ -21,7 +22,16 @@ from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
-from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
+from detnewton.verdicts.column_statistics import ColumnStatistics, measure_columns
+from detnewton.verdicts.contradictions import find_displaced_columns, vote_on_labels
+from detnewton.verdicts.culprits import find_dominant_snapshots, find_harmful_changes
+from detnewton.verdicts.default_values import (
+    accept_profiles,
+    build_profiles,
+    check_against_peers,
+    check_default_values,
+    get_accepted_means,
+)
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
@@ -29,6 +39,7 @@ from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.offsets import OffsetFit, measure_offset
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.review import ColumnDecision, Review
+from detnewton.verdicts.segments import accept_segments, check_segments, measure_segments
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window
 from detnewton.verdicts.traffic import (
     RECENT_SNAPSHOT_COUNT,
@@ -92,11 +103,11 @@ class _Judge:
         self._window = sum_window(totals, self._settings.half_life, review.snapshot_ages)
         self._verdicts: dict[str, Verdict] = {}
         self._comparison = self._compare_losses()
-        self._columns = review.column_decision or self._judge_columns()
+        self._columns = review.column_decision or self._judge_values(self._judge_columns())
 
     def judge_loaded_rows(self) -> Review:
         self._judge_older_snapshots()
-        return replace(self._review, columns={}, column_decision=self._columns)
+        return replace(self._review, columns={}, modes={}, column_decision=self._columns)
 
     def judge_failure(self, failure: str) -> None:
         """Raise `UnfitSnapshotsError` if the window may converge without some of its older snapshots."""
@@ -114,7 +125,7 @@ class _Judge:
             newest = replace(newest, offset=peers[0].offset)
         if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
             newest = replace(newest, information=None, offset=None)
-        checks += filter(None, [self._columns.failed_check or review.failed_check])
+        checks += filter(None, [self._columns.failed_check or review.failed_check, *self._columns.value_checks])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
         if baseline.is_lost:
@@ -133,8 +144,14 @@ class _Judge:
             widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
+        segments = baseline.segments
+        for age in self._list_fit_ages(observations):
+            if measured := observations[age].segments:
+                segments = accept_segments(measured, segments)
         baseline = replace(
             baseline,
+            segments=segments if settings.gate else None,
+            profiles=self._columns.profiles,
             traffic=append_traffic(traffic, newest, has_passed=not checks),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -263,8 +280,6 @@ class _Judge:
                 self._add_verdict(age, change.message, depends_on_columns=True)
             else:
                 return self._change_units(snapshots, current, replaced, change)
-        if self._review.is_independent and self._settings.gate:
-            self._break_label_tie(list(snapshots))
         provisional_columns = self._list_provisional_columns(current, self._baseline.scales[:1], accepted)
         return ColumnDecision(
             scales=[current, *replaced], provisional_columns=provisional_columns, deviation_changes=deviation_changes
@@ -312,13 +327,87 @@ class _Judge:
             return build_scale_history(current, baseline.scales, names)
         return baseline.scales
 
-    def _break_label_tie(self, ages: list[int]) -> None:
-        """If half of the snapshots contradict the newest, the coefficients cancel, and there is no majority."""
-        columns, sizes = self._review.columns, {age: self._totals[age].overall.effective_size for age in ages}
-        opposite = [age for age in ages if are_labels_opposite(columns[0], columns[age], (sizes[0], sizes[age]))]
-        for age in opposite if 2 * len(opposite) == len(ages) else ():
-            cause = f"its labels are inverted, compared with those of {self._review.snapshots[0]!r}"
+    def _judge_values(self, decision: ColumnDecision) -> ColumnDecision:
+        """Add the checks of default values and of contradictions, for the snapshots whose units are fit."""
+        review, state, table = self._review, self._update.state, self._baseline.profiles
+        moments = {age: sums.decode_values()[0] for age, sums in review.columns.items() if age in review.modes}
+        if len(review.keys) == 1 and state.moments and review.modes:
+            moments = {0: state.moments}
+        if not self._settings.gate or 0 not in moments:
+            return decision
+        statistics = {
+            age: measure_columns(moments[age], self._totals[age].overall.effective_size)
+            for age in self._list_fit_ages(moments)
+        }
+        checks = [] if self._baseline.traffic else self._judge_labels(statistics)
+        max_increase, names = self._settings.gate_max_loss_increase, state.feature_names
+        profiles = {age: build_profiles(item, review.modes[age], names) for age, item in statistics.items()}
+        peer_checks = {} if table else check_against_peers(profiles, max_increase)
+        for age, item in profiles.items():
+            check = check_default_values(item, table, state.current_point, max_increase) or peer_checks.get(age)
+            if check and age > 0:
+                self._add_verdict(age, check.message, depends_on_columns=True)
+            elif check and not (decision.changes_units or review.failed_check):
+                checks.append(check)
+        if not checks:
+            self._judge_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
+        for age in self._list_fit_ages(profiles):
+            table = accept_profiles(profiles[age], table)
+        return replace(decision, profiles=table, value_checks=checks)
+
+    def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:
+        """Return those of `ages` that have rows and no verdict, oldest first."""
+        names = self._review.snapshots
+        return sorted((age for age in ages if age in self._totals and names[age] not in self._verdicts), reverse=True)
+
+    def _judge_labels(self, statistics: dict[int, ColumnStatistics]) -> list[FailedCheck]:
+        """In a first window, the majority decides between snapshots whose labels are opposite."""
+        (ages, margin), names = vote_on_labels(statistics), self._review.snapshots
+        if margin == 0:
+            self._reject_tie(ages, f"its labels are inverted, compared with those of {names[0]!r}")
+        if margin < 0:
+            message = f"its labels are inverted, compared with those of {len(ages)} older snapshots"
+            value, baseline = (statistics[age].click_rate for age in (0, ages[0]))
+            return [FailedCheck(measure=GateMeasure.CLICK_RATE, value=value, baseline=baseline, message=message)]
+        for age in ages:
+            self._add_verdict(age, "its labels are inverted, compared with those of most snapshots", False)
+        return []
+
+    def _reject_tie(self, ages: list[int], cause: str) -> NoReturn:
+        """Train without `ages`, so that an override publishes the newest snapshot's side. Neither gets a verdict."""
+        names = self._review.snapshots
+        message = (
+            f"snapshots {names[0]!r} and {names[ages[0]]!r} contradict each other, and neither a majority nor an "
+            f"accepted snapshot shows which is right ({names[ages[0]]}: {cause}); delete the wrong one, or train on "
+            "the right one with a window of 1"
+        )
+        self._verdicts.clear()
+        for age in ages:
             self._add_verdict(age, cause, depends_on_columns=False)
+        check = FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=message)
+        raise UnfitSnapshotsError(self._verdicts, is_permanent=False, failed_check=check)
+
+    def _judge_displacements(self, statistics: dict[int, ColumnStatistics]) -> None:
+        if len(statistics) == 1:
+            return
+        review, settings, names = self._review, self._settings, self._update.state.feature_names
+        magnitudes, shares = {}, {}
+        for age in statistics:
+            totals, decay = self._totals[age].overall, compute_decay(age, settings.half_life, review.snapshot_ages)
+            magnitudes[age] = measure_scales(review.columns[age], totals.effective_size).get_log_magnitudes()
+            shares[age] = decay * totals.weight_sum / self._window.weight_sum
+        means = get_accepted_means(table, names) if (table := self._baseline.profiles) else None
+        columns = find_displaced_columns(statistics, magnitudes, shares, means, settings.gate_max_loss_increase)
+        for age, column in columns.items():
+            own, newest = (
+                f"{moments.means[column]:.3g} and {math.sqrt(moments.variances[column]):.3g}"
+                for moments in (statistics[age].moments, statistics[0].moments)
+            )
+            cause = (
+                f"column {names[column]!r} has other units: its mean and standard deviation are {own}, against "
+                f"{newest} in {review.snapshots[0]!r}"
+            )
+            self._add_verdict(age, cause, depends_on_columns=True)
 
     def _change_units(
         self,
@@ -375,12 +464,24 @@ class _Judge:
             elif not is_excused:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)
+        unfit_ages = sorted(observations.keys() - set(self._list_fit_ages(observations)))
+        if peers and 2 * len(unfit_ages) >= len(observations):
+            self._judge_tie(observations, unfit_ages)
         if self._verdicts:
             # The next newest snapshot may lack an absent column too, and a verdict's key does not cover its columns.
             is_permanent = all(sums.absent_column is None for age, sums in self._review.columns.items() if age > 0)
             is_permanent &= not self._columns.provisional_columns
             raise UnfitSnapshotsError(self._verdicts, is_permanent and self._are_unfit_snapshots_complete())
         return observations, peers, traffic
+
+    def _judge_tie(self, observations: dict[int, Observation], unfit_ages: list[int]) -> None:
+        """Half of a first window is unfit by the other half's click rates. Reject it if the reverse holds too."""
+        if not all(self._totals[age].overall.effective_click_count for age in unfit_ages):
+            return
+        peers = [build_median_traffic([observations[age].summarize_traffic() for age in unfit_ages])]
+        checks = self._list_failed_checks(observations, 0, peers, [])
+        if any(check.measure is GateMeasure.CLICK_RATE and check.site is None for check in checks):
+            self._reject_tie(unfit_ages, self._verdicts[self._review.snapshots[unfit_ages[0]]].cause)
 
     def _remove_closed_sites(self, added: Traffic, age: int) -> Traffic:
         """A late snapshot requires no site that the newest accepted one lacks, which may have retired it."""
@@ -401,7 +502,11 @@ class _Judge:
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])
-        return observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
+        checks = observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
+        is_explained = bool(checks) or (age == 0 and bool(self._columns.failed_check or self._columns.value_checks))
+        if not is_explained and (segments := observations[age].segments) and observations[age].predicted_rates:
+            checks += filter(None, [check_segments(segments, self._baseline.segments, self._settings)])
+        return checks
 
     def _observe_snapshot(self, age: int) -> Observation:
         update, state, sampling_rate = self._update, self._update.state, self._settings.negative_sampling_rate
@@ -418,7 +523,9 @@ class _Judge:
             information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
             offset = self._measure_offset(scores[None], center)
         predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
+        segment_sums = scores[None].segments if scores else None
         return Observation(
+            segments=measure_segments(segment_sums, state.feature_names, sampling_rate) if segment_sums else None,
             snapshot=self._review.snapshots[age],
             key=self._review.keys[age],
             totals=self._totals[age],

@@ -11,6 +11,7 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
 from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.optimizer.column_modes import ColumnModes, combine_modes
 from detnewton.optimizer.loss_sums import LossSums, combine_losses
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.snapshot_sums import (
@@ -24,6 +25,7 @@ from detnewton.optimizer.snapshot_sums import (
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import Baseline, Omission, WithdrawnSnapshots, decode_baseline
 from detnewton.verdicts.ledger import compute_snapshot_key
+from detnewton.verdicts.named_table import NamedTable
 from detnewton.verdicts.units import ColumnScales, DeviationChange
 
 
@@ -62,6 +64,10 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     failed_check: FailedCheck | None = None
     deviation_changes: dict[int, list[DeviationChange]] = {}
     """By age, for the snapshots that have any."""
+    profiles: NamedTable | None = None
+    """The next `Baseline.profiles`."""
+    value_checks: list[FailedCheck] = []
+    """The newest snapshot's default values, and its contradiction of a majority."""
 
 
 class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
@@ -87,6 +93,8 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
     """Until `column_decision` replaces them."""
+    modes: dict[int, ColumnModes] = {}
+    """Likewise."""
     column_decision: ColumnDecision | None = None
     losses: dict[int, LossSums] = {}
     """By the round of each point that the optimizer may still verify, and by the last round."""
@@ -109,15 +117,18 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
 
     def discard_sums(self) -> "Review":
-        return replace(self, scores={}, columns={}, column_decision=None, losses={})
+        return replace(self, scores={}, columns={}, modes={}, column_decision=None, losses={})
 
     def add_responses(self, responses: list[Response], round_number: int) -> "Review":
         column_parts = defaultdict(list, {age: [sums] for age, sums in self.columns.items()})
+        mode_parts = defaultdict(list, {age: [modes] for age, modes in self.modes.items()})
         score_parts: dict[int, dict[str, list[ScoreSums]]] = defaultdict(lambda: defaultdict(list))
         for response in sorted(responses, key=get_part_key):
             if sums := response.contribution.snapshot_sums:
                 for age, column_sums in sums.columns.items():
                     column_parts[age].append(column_sums)
+                for age, modes in sums.modes.items():
+                    mode_parts[age].append(modes)
                 for age, score_sums in sums.scores.items():
                     score_parts[age][response.site].append(score_sums)
         scores = dict(self.scores)
@@ -125,7 +136,12 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             added = RoundScores(round_number, {site: combine_scores(parts) for site, parts in sites.items()})
             # The samples' weight sums vary slightly with the allocation.
             scores[age] = [*(item for item in scores.get(age, ()) if item.weight_sum > 1.02 * added.weight_sum), added]
-        return replace(self, scores=scores, columns={age: combine_columns(item) for age, item in column_parts.items()})
+        return replace(
+            self,
+            scores=scores,
+            columns={age: combine_columns(item) for age, item in column_parts.items()},
+            modes={age: combine_modes(item) for age, item in mode_parts.items()},
+        )
 
     def add_losses(self, responses: list[Response], update: Update) -> "Review":
         state, losses, index = update.state, dict(self.losses), update.step.decision.candidate

@@ -15,6 +15,7 @@ from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure
 from detnewton.verdicts.information import Information
 from detnewton.verdicts.offsets import OffsetFit, OffsetLevel, build_median_level
+from detnewton.verdicts.segments import Segments
 from detnewton.verdicts.substitute import compute_logit
 from detnewton.verdicts.totals import SnapshotTotals, Totals
 
@@ -127,6 +128,7 @@ class Observation:
     """With the keys of `predicted_rates`."""
     information: Information | None
     offset: OffsetFit | None = None
+    segments: Segments | None = None
     size_ratio: float = 1.0
     """The effective size for its click rate over Kish's, which assumes that the weights ignore the label."""
     replication: Replication

@@ -70,6 +70,10 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
         """Return the lower and the upper bounds, by measure and column."""
         return self.values.reshape(2, len(_LOG_LIMITS), -1)
 
+    def get_log_magnitudes(self) -> np.ndarray:
+        """Return the logarithm of each column's typical magnitude."""
+        return np.asarray(self.get_bounds()[:, _TYPICAL].mean(axis=0))
+
     def select_columns(self, old_names: list[str], new_names: list[str]) -> "ColumnScales":
         indices = {name: index for index, name in enumerate(old_names)}
         bounds = np.pad(self.get_bounds(), [(0, 0), (0, 0), (0, 1)], constant_values=np.nan)

@@ -1,0 +1,42 @@
+"""Reads the columns of the setting `segments`, which the release gate checks by value."""
+
+import json
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from detnewton.data import cells
+from detnewton.data.table_file import RowSpan, read_column_parts
+from detnewton.numerics.split_rows import SegmentColumn
+
+_MAX_VALUE_COUNT = 255
+"""Of one column in one chunk, so that a row's code takes one byte. The most frequent values are kept."""
+_MAX_VALUE_LENGTH = 100
+
+
+def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
+    """Yield the column in consecutive parts."""
+    for _, part, stored in read_column_parts(span, [name]):
+        values, indices = cells.factorize_categories(stored, name, part)
+        counts = np.bincount(indices)
+        kept_indices = set(np.argsort(-counts, kind="stable")[:_MAX_VALUE_COUNT].tolist())
+        kept_values = (value for index, value in enumerate(values) if index in kept_indices)
+        texts = [item.decode(errors="replace") if isinstance(item, bytes) else str(item) for item in kept_values]
+        codes = np.full(len(counts), len(texts), np.uint8)
+        codes[sorted(kept_indices)] = np.arange(len(texts))
+        names = [f"{name}={json.dumps(text[:_MAX_VALUE_LENGTH], ensure_ascii=False)}" for text in texts]
+        yield SegmentColumn(names, codes[indices])
+
+
+def join_segment_parts(parts: list[SegmentColumn]) -> SegmentColumn:
+    counts = Counter[str]()
+    for part in parts:
+        for name, count in zip(part.names, np.bincount(part.codes).tolist(), strict=False):
+            counts[name] += count
+    codes = {name: code for code, (name, _) in enumerate(counts.most_common(_MAX_VALUE_COUNT))}
+    arrays = [
+        np.array([*(codes.get(name, len(codes)) for name in part.names), len(codes)], np.uint8)[part.codes]
+        for part in parts
+    ]
+    return SegmentColumn(list(codes), np.concatenate(arrays))
