@@ -1,10 +1,12 @@
 """A segment that loses its clicks is rejected and named, and healthy changes of a segment are published."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
+from pyarrow.csv import write_csv
+from pyarrow.parquet import write_table
 from scipy.special import expit
 
-from tests.support.shards import write_columns
 from tests.verdicts.trainer import Hour, Trainer
 
 COUNTRY_SHARES = {"us": 0.42, "de": 0.18, "br": 0.38, "lu": 0.02}
@@ -90,15 +92,16 @@ def test_the_noise_of_a_few_heavy_rows_is_no_shortfall():
         assert not any("segment" in item for item in trainer.run_retrain([hour]).violations)
 
 
-@pytest.mark.parametrize("suffix", ["parquet", "csv"])
-def test_a_cluster_checks_a_column_that_is_no_feature(start_cluster, tmp_path, suffix):
+@pytest.mark.parametrize(("suffix", "write_file"), [("parquet", write_table), ("csv", write_csv)])
+def test_a_cluster_checks_a_column_that_is_no_feature(start_cluster, tmp_path, suffix, write_file):
     for number in range(5):
         columns = draw_rows(number, {"br": 0.3, "de": float(number < 2)})
         if number == 4:
             del columns["country"]
+        (tmp_path / f"data/hour-{number}").mkdir(parents=True)
         for index in range(4):
             part = {name: values[index::4] for name, values in columns.items()}
-            write_columns(tmp_path / f"data/hour-{number}/part-{index}.{suffix}", part)
+            write_file(pa.table(part), tmp_path / f"data/hour-{number}/part-{index}.{suffix}")
         (tmp_path / f"data/hour-{number}/_SUCCESS").touch()
     client = start_cluster(tmp_path / "data", "--workers=2", "--segments=country", replica_count=1).client
 

@@ -93,7 +93,7 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
         share, gain = moments.means[frequent[0]], statistics.gains[indices] @ (1 - moments.means[indices])
         mode, mode_names[name] = hashes[0] if share >= _MIN_CATEGORY_SHARE else np.nan, feature_names[frequent[0]]
         second_hash = hashes[-1] if moments.means[frequent[-1]] else np.nan
-        fields.append(np.array([np.nan, np.nan, gain, mode, share, share, hashes[0], second_hash]))
+        fields.append(np.array([*[np.nan] * 4, gain, mode, share, share, hashes[0], second_hash]))
     with np.errstate(over="ignore"):  # Values are compared with stored ones, so they are rounded alike.
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
     margin_cost = click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0
