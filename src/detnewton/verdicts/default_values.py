@@ -107,8 +107,7 @@ def check_default_values(
 ) -> FailedCheck | None:
     """`table` is from `accept_profiles`. `served_point` has the features' coefficients in the model in service."""
     accepted = _Accepted(*select_fields(table, profiles.names, len(_Accepted._fields)))
-    max_earlier_shares = np.minimum(accepted.mode_shares, 1 - accepted.mode_shares)
-    is_dominant = profiles.mode_share_bounds > (1 + max_earlier_shares) / 2
+    is_dominant = profiles.mode_share_bounds > (1 + accepted.mode_shares) / 2
     is_dominant &= _find_new_values(profiles.modes, accepted)
     sentinels, sentinel_shares = _find_sentinels(profiles, accepted)
     values, shares = np.where(is_dominant, [profiles.modes, profiles.mode_shares], [sentinels, sentinel_shares])
@@ -129,7 +128,7 @@ def check_default_values(
     )
     if other_count := np.count_nonzero(harms) - 1:
         message += f", and so have {other_count} more columns"
-    baseline = float(max_earlier_shares[index])
+    baseline = float(accepted.mode_shares[index])
     return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=share, baseline=baseline, message=message)
 
 
