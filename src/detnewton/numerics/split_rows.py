@@ -49,6 +49,8 @@ class RowSlice:
 
     def __init__(self, block: RowBlock) -> None:
         self.block = block
+        self.corrections: np.ndarray | None = None
+        """What the model in service adds to each row's margin at `RoundTask.current_point`."""
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
         self.segment_columns: list[SegmentColumn] = []
@@ -91,10 +93,18 @@ class SplitRows:
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
 
     def add_segment_column(self, column: SegmentColumn) -> None:
-        bounds = np.cumsum([part.block.row_count for part in self.slices])
-        for part, codes in zip(self.slices, np.split(column.codes, bounds[:-1]), strict=True):
+        for part, codes in self._divide_values(column.codes):
             part.segment_columns.append(SegmentColumn(column.names, codes))
         self.byte_count += column.codes.nbytes
+
+    def set_corrections(self, corrections: np.ndarray) -> None:
+        for part, values in self._divide_values(corrections):
+            part.corrections = values
+        self.byte_count += corrections.nbytes
+
+    def _divide_values(self, row_values: np.ndarray) -> list[tuple[RowSlice, np.ndarray]]:
+        bounds = np.cumsum([part.block.row_count for part in self.slices])
+        return list(zip(self.slices, np.split(row_values, bounds[:-1]), strict=True))
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
