@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts.test_judge import build_hour, start_trainer
 from tests.verdicts.trainer import Hour, Trainer
 
@@ -74,6 +75,29 @@ def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform):
     trainer, hours = start_trainer(window=4)
     result = trainer.run_retrain([*hours, change_column(build_hour(6), "relevance", transform), build_hour(7)])
     assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
+
+
+@pytest.mark.parametrize(
+    "hour_count", [1, pytest.param(2, marks=expect_known_issue("a shift that the next snapshot shares is accepted"))]
+)
+def test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned(hour_count):
+    trainer, hours = start_trainer(window=4)
+    for number in range(6, 6 + hour_count):
+        hours.append(change_column(build_hour(number), "relevance", lambda values: values + 273.15))
+        assert trainer.run_retrain(hours).violations == []
+    result = trainer.run_retrain([*hours, build_hour(6 + hour_count)])
+    check_expectation((result.violations, len(result.skipped)) == ([], hour_count), result.skipped)
+
+
+@expect_known_issue("a wraparound raises the deviation as a change of units does")
+def test_a_local_hour_that_predicts_clicks_may_wrap_at_the_first_midnight():
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=4), []
+    for number in range(20, 25):
+        values, zones = generator.normal(size=20_000), generator.choice(3, 20_000, p=[0.8, 0.15, 0.05])
+        columns = {"x": values, "hour": np.full(20_000, number), "local_hour": (number - zones) % 24}
+        hours.append(Hour(number, {"site": columns | {"label": generator.random(20_000) < expit(values + zones - 3)}}))
+        violations = trainer.run_retrain(hours).violations
+    check_expectation(not violations, violations)
 
 
 @pytest.mark.parametrize("window", [2, 4])

@@ -49,8 +49,10 @@ def test_a_segment_that_loses_its_clicks_needs_one_override(settings, kept_share
         assert (result.violations, result.skipped) == ([], {})
 
 
-def test_a_window_skips_an_older_hour_whose_segment_has_lost_its_clicks():
+@pytest.mark.parametrize("is_first_window", [False, True])
+def test_a_window_skips_an_older_hour_whose_segment_has_lost_its_clicks(is_first_window):
     trainer, hours = start_trainer(window=4)
+    trainer = Trainer(window=4) if is_first_window else trainer
     result = trainer.run_retrain([*hours, build_hour(3, de=0), build_hour(4)])
     assert result.violations == [] and list(result.skipped) == ["hour-3"]
     assert 'country="de"' in result.skipped["hour-3"]

@@ -3,13 +3,18 @@
 The fit is each column's regression of the label, which follows from the moments of round 1.
 """
 
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Mapping
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from detnewton.formats.reports import FailedCheck
 from detnewton.verdicts.column_statistics import ColumnStatistics
+from detnewton.verdicts.named_table import NamedTable
 
+_Measured = TypeVar("_Measured")
+
+_MAX_PEER_COUNT = 8
 _MAX_OPPOSITE_COSINE = -0.5
 _MIN_OPPOSITE_STATISTIC = 25.0
 _MIN_DISTANCE_RATIO = 4.0
@@ -21,6 +26,21 @@ class LabelVote(NamedTuple):
     """The snapshots whose clicks the newest snapshot's fit ranks below their non-clicks, beyond sampling noise."""
     margin: int
     """The number of snapshots that contradict those, less their own number."""
+
+
+def check_against_peers(
+    snapshots: Mapping[int, _Measured],
+    accept_snapshot: Callable[[_Measured, None], NamedTable],
+    check_snapshot: Callable[[_Measured, NamedTable], FailedCheck | None],
+) -> dict[int, FailedCheck]:
+    """Return the checks of the snapshots of a first window that fail with at least half of the others as baselines."""
+    peer_ages = list(snapshots)[:: len(snapshots) // _MAX_PEER_COUNT + 1]
+    tables, failed_checks = {age: accept_snapshot(snapshots[age], None) for age in peer_ages}, {}
+    for age, snapshot in snapshots.items():
+        results = [check_snapshot(snapshot, table) for other_age, table in tables.items() if other_age != age]
+        if (checks := list(filter(None, results))) and 2 * len(checks) >= len(results):
+            failed_checks[age] = checks[0]
+    return failed_checks
 
 
 def vote_on_labels(snapshots: Mapping[int, ColumnStatistics]) -> LabelVote:
@@ -42,6 +62,14 @@ def _are_opposite(first: np.ndarray, second: np.ndarray) -> bool:
         if one @ other < min(-_MIN_OPPOSITE_STATISTIC - len(one), _MAX_OPPOSITE_COSINE * norms):
             return bool(first @ second < 0)
     return False
+
+
+def has_shifted_column(newest: ColumnStatistics, earlier_means: np.ndarray | None, max_increase: float) -> bool:
+    """Return whether `find_displaced_columns` may find the snapshot once a newer one has returned to the means."""
+    if earlier_means is None:
+        return False
+    shifts, deviations = np.abs(newest.moments.means - earlier_means), np.sqrt(newest.moments.variances)
+    return bool(((shifts > _MIN_DISTANCE_RATIO * deviations) & (newest.gains > max_increase)).any())
 
 
 @np.errstate(all="ignore")

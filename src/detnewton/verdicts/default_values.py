@@ -132,18 +132,6 @@ def check_default_values(
     return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=share, baseline=baseline, message=message)
 
 
-def check_against_peers(snapshots: dict[int, ColumnProfiles], max_increase: float) -> dict[int, FailedCheck]:
-    """Return the checks of the snapshots of a first window that fail against at least half of the others."""
-    tables = {age: accept_profiles(snapshots[age], None) for age in list(snapshots)[:: len(snapshots) // 8 + 1]}
-    failed_checks = {}
-    for age, profiles in snapshots.items():
-        peers = [table for other_age, table in tables.items() if other_age != age]
-        checks = list(filter(None, (check_default_values(profiles, table, None, max_increase) for table in peers)))
-        if checks and 2 * len(checks) >= len(peers):
-            failed_checks[age] = checks[0]
-    return failed_checks
-
-
 def accept_profiles(profiles: ColumnProfiles, table: NamedTable | None) -> NamedTable:
     """Return the next `Baseline.profiles`."""
     old = _Accepted(*select_fields(table, profiles.names, len(_Accepted._fields)))
@@ -163,8 +151,8 @@ def accept_profiles(profiles: ColumnProfiles, table: NamedTable | None) -> Named
     return build_named_table(profiles.names, accepted, np.flatnonzero(~profiles.is_category))
 
 
-def get_accepted_means(table: NamedTable, feature_names: Sequence[str]) -> np.ndarray:
-    return _Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).means
+def get_accepted_means(table: NamedTable | None, feature_names: Sequence[str]) -> np.ndarray | None:
+    return _Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).means if table else None
 
 
 def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.ndarray, np.ndarray]:

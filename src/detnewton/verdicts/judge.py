@@ -4,8 +4,10 @@ Columns, sites and click rates are judged as soon as every split has reported, a
 stage reports all its unfit snapshots together.
 """
 
+import dataclasses
 import math
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -22,12 +24,16 @@ from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import ServedFit, append_traffic
 from detnewton.verdicts.column_statistics import ColumnStatistics, measure_columns
-from detnewton.verdicts.contradictions import find_displaced_columns, vote_on_labels
+from detnewton.verdicts.contradictions import (
+    check_against_peers,
+    find_displaced_columns,
+    has_shifted_column,
+    vote_on_labels,
+)
 from detnewton.verdicts.culprits import find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.default_values import (
     accept_profiles,
     build_profiles,
-    check_against_peers,
     check_default_values,
     get_accepted_means,
 )
@@ -134,6 +140,8 @@ class _Judge:
         traffic = [item.retire_sites(absent_sites) for item in traffic]
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
+        older_profiles = None if checks else self._columns.older_profiles
+        deferred_ages = {0} if older_profiles else set()
         segments = baseline.segments
         for age in self._list_fit_ages(observations):
             if measured := observations[age].segments:
@@ -141,16 +149,18 @@ class _Judge:
         baseline = replace(
             baseline,
             segments=segments if settings.gate else None,
-            profiles=self._columns.profiles,
+            profiles=older_profiles or self._columns.profiles,
             traffic=append_traffic(traffic, newest),
-            accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
+            accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             is_lost=False,
             served=self._summarize_fit(),
-            compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
+            compatible_keys=self._add_keys(
+                compatible_keys, {*review.build_query(settings).column_ages} - deferred_ages
+            ),
         )
         violations = [check.message for check in checks]
         return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
@@ -228,7 +238,7 @@ class _Judge:
             input_change=self._review.input_change,
         )
 
-    def _add_keys(self, old_keys: list[str], ages: list[int]) -> list[str]:
+    def _add_keys(self, old_keys: list[str], ages: set[int]) -> list[str]:
         """Keep the keys of this window, and some others for the case that a later window reaches further back.
 
         A snapshot with excluded splits gets no key, so that their rows are judged in the window that first has them.
@@ -329,18 +339,21 @@ class _Judge:
         checks = [] if self._baseline.traffic else self._judge_labels(statistics)
         max_increase, names = self._settings.gate_max_loss_increase, state.feature_names
         profiles = {age: build_profiles(item, review.modes[age], names) for age, item in statistics.items()}
-        peer_checks = {} if table else check_against_peers(profiles, max_increase)
+        check_profiles = partial(check_default_values, served_point=state.current_point, max_increase=max_increase)
+        peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
         for age, item in profiles.items():
-            check = check_default_values(item, table, state.current_point, max_increase) or peer_checks.get(age)
+            check = check_profiles(item, table) if table else peer_checks.get(age)
             if check and age > 0:
                 self._add_verdict(age, check.message, depends_on_columns=True)
             elif check and not (decision.changes_units or review.failed_check):
                 checks.append(check)
         if not checks:
             self._judge_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
-        for age in self._list_fit_ages(profiles):
+        for age in self._list_fit_ages(profiles.keys() - {0}):
             table = accept_profiles(profiles[age], table)
-        return replace(decision, profiles=table, value_checks=checks)
+        if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
+            decision = replace(decision, older_profiles=table)
+        return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
 
     def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:
         """Return those of `ages` that have rows and no verdict, oldest first."""
@@ -383,7 +396,7 @@ class _Judge:
             totals, decay = self._totals[age].overall, compute_decay(age, settings.half_life, review.snapshot_ages)
             magnitudes[age] = measure_scales(review.columns[age], totals.effective_size).get_log_magnitudes()
             shares[age] = decay * totals.weight_sum / self._window.weight_sum
-        means = get_accepted_means(table, names) if (table := self._baseline.profiles) else None
+        means = get_accepted_means(self._baseline.profiles, names)
         columns = find_displaced_columns(statistics, magnitudes, shares, means, settings.gate_max_loss_increase)
         for age, column in columns.items():
             own, newest = (
@@ -432,6 +445,7 @@ class _Judge:
         traffic = self._baseline.traffic
         if self._settings.offset is not None and self._update.state.current_point is None and not traffic:
             observations = predict_rates_from_offsets(observations)
+        observations = self._add_segment_checks(observations)
         summaries = [item.summarize_traffic() for item in observations.values()]
         peers = older_peers = [] if traffic else [build_median_traffic(summaries)]
         # `train` never omits the newest snapshot, so that one breaks the median's ties if it has both labels.
@@ -457,12 +471,26 @@ class _Judge:
             raise UnfitSnapshotsError(self._verdicts, is_permanent and self._are_unfit_snapshots_complete())
         return observations, peers, traffic
 
+    def _add_segment_checks(self, observations: dict[int, Observation]) -> dict[int, Observation]:
+        """In a first window of three or more, the candidate predicts the clicks, and the others are the baseline."""
+        check_snapshot, accepted = partial(check_segments, settings=self._settings), self._baseline.segments
+        snapshots, checks = (
+            {age: item.segments for age, item in observations.items() if item.segments},
+            dict[int, FailedCheck | None](),
+        )
+        if accepted and self._update.state.current_point is not None:
+            checks = {age: check_snapshot(item, accepted) for age, item in snapshots.items()}
+        elif len(snapshots) > 2 and self._update.gap_bound is not None:
+            snapshots = {age: item._replace(predicted_clicks=item.fitted_clicks) for age, item in snapshots.items()}
+            checks |= check_against_peers(snapshots, accept_segments, check_snapshot)
+        return {age: dataclasses.replace(item, segment_check=checks.get(age)) for age, item in observations.items()}
+
     def _judge_tie(self, observations: dict[int, Observation], unfit_ages: list[int]) -> None:
         """Half of a first window is unfit by the other half's click rates. Reject it if the reverse holds too."""
         if not all(self._totals[age].overall.effective_click_count for age in unfit_ages):
             return
         peers = [build_median_traffic([observations[age].summarize_traffic() for age in unfit_ages])]
-        checks = self._list_failed_checks(observations, 0, peers, [])
+        checks = self._list_failed_checks({0: dataclasses.replace(observations[0], segment_check=None)}, 0, peers, [])
         if any(check.measure is GateMeasure.CLICK_RATE and check.site is None for check in checks):
             self._reject_tie(unfit_ages, self._verdicts[self._review.snapshots[unfit_ages[0]]].cause)
 
@@ -484,11 +512,7 @@ class _Judge:
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])
-        checks = observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
-        is_explained = bool(checks) or (age == 0 and bool(self._columns.failed_check or self._columns.value_checks))
-        if not is_explained and (segments := observations[age].segments) and observations[age].predicted_rates:
-            checks += filter(None, [check_segments(segments, self._baseline.segments, self._settings)])
-        return checks
+        return observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
 
     def _observe_snapshot(self, age: int) -> Observation:
         update, state, sampling_rate = self._update, self._update.state, self._settings.negative_sampling_rate

@@ -60,6 +60,8 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """By age, for the snapshots that have any."""
     profiles: NamedTable | None = None
     """The next `Baseline.profiles`."""
+    older_profiles: NamedTable | None = None
+    """`profiles` without the newest snapshot, if it has a shifted column, so that the next window judges it again."""
     value_checks: list[FailedCheck] = []
     """The newest snapshot's default values, and its contradiction of a majority."""
 

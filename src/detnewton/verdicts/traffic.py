@@ -95,6 +95,7 @@ class Observation:
     information: Information | None
     offset: OffsetFit | None = None
     segments: Segments | None = None
+    segment_check: FailedCheck | None = None
     size_ratio: float = 1.0
     """The effective size for its click rate over Kish's, which assumes that the weights ignore the label."""
     replication: Replication
@@ -138,7 +139,7 @@ class Observation:
         return [
             *self._check_sites(recent),
             *self._check_information(accepted),
-            *self._check_click_rates(accepted, min_click_ratio),
+            *(list(self._check_click_rates(accepted, min_click_ratio)) or filter(None, [self.segment_check])),
             *filter(
                 None, [self.offset and self.offset.find_change([newest_level, *(item.offset for item in accepted)])]
             ),
