@@ -1,4 +1,4 @@
-# A cluster's first window of two keeps an inverted hour (open)
+# A cluster's first window of two keeps an inverted hour
 
 **Found by** a model that wrote none of the code, testing windows.
 
@@ -10,3 +10,5 @@
 healthy hour, and judge later hours by the inverted one. Rejecting the window needs a new gate measure in the stored report. Neither was tried.
 
 **Test.** The expected failure `test_first_window_of_two_does_not_publish_a_cancelled_model` in `tests/verdicts/test_windows.py`.
+
+**Closed.** [A tie is rejected](gate-contradictions.md), and the test passes.

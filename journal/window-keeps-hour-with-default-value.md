@@ -1,4 +1,4 @@
-# An hour with a default value in one column stays in its windows (open)
+# An hour with a default value in one column stays in its windows
 
 A model that wrote none of the code found it, testing the release gate. With `window = 4`, a counter was -99 in every row of one hour.
 Its coefficient fell from 0.45 to 0.0003, and the next three healthy hours published models that were 6.3% worse. A temperature in
@@ -35,3 +35,5 @@ the fault, so this needs an earlier model to compare with.
 
 **Tests.** In `tests/verdicts/test_culprits.py`, `test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit` is an expected failure. The next two
 have healthy shifts.
+
+**Closed** by [the check of default values](gate-default-values.md) and [that of shifted columns](gate-contradictions.md), which lists what remains.
