@@ -100,7 +100,6 @@ def test_gate_publishes_a_replaced_column_in_a_less_predictable_hour(cluster, wr
     run_retrain(cluster.client, "hour-1", features=["a_copy", "b"])
 
 
-@pytest.mark.xfail(strict=True, reason="Without the old column, this looks like its replacement by a worse one.")
 def test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others(cluster, write_hour):
     write_hour(0, strength=1.4)
     run_retrain(cluster.client, "hour-0", features=["a", "b", "prior"])

@@ -5,6 +5,7 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from detnewton.data.synthetic.rows import generate_shard
@@ -460,7 +461,8 @@ class Simulation:
             verify_record(commit.record_digest, dependencies.__getitem__)
         self._machine.confirm_commit()
         if commit.summary.kind is RoundKind.RENEWAL:
-            self._result.renewal = self.published = commit
+            self._result.renewal = commit
+            self.published = msgspec.structs.replace(commit, baseline=self.published.baseline)
             return
         self._result.commits.append(commit)
         if commit.outcome is not None:

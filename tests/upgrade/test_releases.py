@@ -166,11 +166,8 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
     assert status.state == "published", status.reason
     assert status.version > responses["/v1/models/latest"]["version"]
     assert_is_optimal(cluster.client.get_model(), data_directory, "hour-5")
-    # A retrain restarts with a checkpoint of format version 1. One of version 4 has the data files' `st_ctime`, which
-    # the extraction changes, so it restarts too.
-    if release in ("release_0_2", "release_0_3"):
-        rounds = fetch_json(cluster, f"/v1/retrains/{unfinished['id']}")["rounds"]
-        assert_contains(rounds[: unfinished["round_count"]], unfinished["rounds"], "the saved rounds")
+    # It has restarted, because an older checkpoint has only an approximation of the model in service.
+    assert status.rounds[0].version > responses["/v1/models/latest"]["version"]
 
     (data_directory / "hour-6" / responses["/v1/schedule"]["settings"]["marker"]).touch()
     assert_is_optimal(cluster.client.wait_for_model(status.version, timeout_seconds=120), data_directory, "hour-6")
@@ -188,10 +185,10 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
         entry, stored_version = encoded.entry, json.loads(encoded.data)["format_version"]
         is_new = entry.version > max(responses[path]["version"] for path in responses if "/v1/rounds/" in path)
         digests = [entry.record_digest, entry.checkpoint.digest] if entry.record_digest else []
-        assert stored_version == (4 if is_new else FORMAT_VERSIONS[release]), entry.version
+        assert stored_version == (5 if is_new else FORMAT_VERSIONS[release]), entry.version
         for digest in digests:
             blob_version = read_format_version(read_blob(indexes, entry.version, digest))
-            assert blob_version == (4 if is_new else FORMAT_VERSIONS[release]), entry.version
+            assert blob_version == (5 if is_new else FORMAT_VERSIONS[release]), entry.version
 
 
 @since_release_0_3

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from detnewton.verdicts.baseline import build_unknown_baseline
 from tests.verdicts.population import Population
@@ -96,7 +97,7 @@ def test_row_count_stands_in_for_the_volume_of_a_model_without_a_baseline(row_co
     population, trainer = Population(10, 60, 0.1), Trainer()
     served = trainer.run_retrain([population.draw_hour(50_000)]).model
     trainer.run_retrain([population.draw_hour(50_000)])
-    trainer.model, trainer.baseline = served, build_unknown_baseline(served)
+    trainer.model, trainer.baseline = served, build_unknown_baseline(replace(served, row_count=50_000))
     result = trainer.run_retrain([population.draw_hour(row_count)])
     assert bool(result.violations) == (row_count == 2000) == (measure_increase(population, result, served) > 0.01)
 

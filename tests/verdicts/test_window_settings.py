@@ -61,7 +61,8 @@ def test_only_a_column_that_the_model_in_service_does_not_need_may_be_excluded(s
     run_retrain(client, 0)
     assert run_retrain(client, 1, exclude=["noise"]).state == "published"
     status = run_retrain(client, 2, exclude=["noise", "x0"])
-    assert (status.state, status.gate.overall.current) == ("rejected", None)
+    assert status.state == "rejected"
+    assert status.gate.overall.candidate.log_loss > 1.01 * status.gate.overall.current.log_loss
     assert "the settings omit its column 'x0'" in status.reason
     client.override_gate(status.id)
     assert run_retrain(client, 3, exclude=["x0"]).state == "published"

@@ -66,6 +66,8 @@ async def read_checkpoint_baseline(log: VersionLog, published: Entry) -> Baselin
 
 def _add_means(fit: ServedFit, model: Model, checkpoint_blob: bytes) -> ServedFit:
     checkpoint, fit = decode_value(checkpoint_blob, _PartialCheckpoint), replace(fit, row_count=model.row_count)
+    if fit.mean_terms is not None:  # A renewal of format 5 stands for a lost entry.
+        return fit
     coefficients = np.array([value for _, value in sorted(zip(model.feature_names, model.coefficients, strict=True))])
     if checkpoint.optimizer and (moments := checkpoint.optimizer.moments):
         mean_offset = moments.offset_mean + math.log(decode_sampling_rate(checkpoint_blob) or 1.0)
