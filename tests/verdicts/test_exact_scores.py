@@ -85,6 +85,17 @@ def test_the_training_mean_replaces_an_absent_or_invalid_column(cluster, cell):
     assert status.state == "published", status.reason
 
 
+def test_missing_cells_are_scored_by_the_indicator_of_the_model_in_service(cluster):
+    for hour in range(2):
+        columns = generate_columns(hour, 5000)
+        columns["price"][::7] = np.nan
+        write_hour(cluster, hour, columns)
+    model = cluster.client.get_model(run_retrain(cluster, 0, missing="indicator").version)
+    for excluded in ("noise", "price"):
+        status = run_retrain(cluster, 1, publish=False, missing="indicator", exclude=[excluded])
+        check_served_loss(status, model, columns)
+
+
 def test_the_hour_after_a_change_reuses_the_cached_rows_without_their_corrections(cluster):
     hours = [generate_columns(hour, 5000) for hour in range(3)]
     for hour, columns in enumerate(hours):
