@@ -101,8 +101,8 @@ def test_a_renewal_with_an_altered_hessian_sum_fails(history):
 
 
 def test_an_unknown_format_version_is_refused(history):
-    with pytest.raises(DetnewtonError, match="format version 5"):
-        verify_altered({}, replace(history[1][0], format_version=5))
+    with pytest.raises(DetnewtonError, match="format version 6"):
+        verify_altered({}, replace(history[1][0], format_version=6))
 
 
 class Admission:
