@@ -14,8 +14,8 @@ from detnewton.storage.archive.log import VersionLog
 
 logger = logging.getLogger(__name__)
 
-MAX_PUBLICATION_COUNT = 1000
-"""For each model. It equals the largest window, and bounds the duration of the import."""
+MAX_PUBLICATION_COUNT = 10_000
+"""The models share it equally. It bounds the duration of the import, as each takes about 1 ms."""
 _FIRST_FORMAT_WITH_RATE = 3
 """An earlier model has `negative_sampling_rate` 1, whatever its request stated."""
 
@@ -62,8 +62,9 @@ async def read_history(log: VersionLog, model_name: str) -> PublicationHistory:
     if (served := log.get_channel(Channel.PUBLISHED, model_name)) is None:
         return PublicationHistory([], False, None, {}, {})
     publications, is_damaged = [await _describe_publication(log, served)], False
+    max_count = MAX_PUBLICATION_COUNT // len((log.get_channel(Channel.HEAD) or served).models)
     try:
-        while len(publications) < MAX_PUBLICATION_COUNT and (
+        while len(publications) < max_count and (
             entry := await log.read_previous_publication(publications[-1].version, model_name)
         ):
             publications.append(await _describe_publication(log, entry))
