@@ -1,4 +1,4 @@
-"""Enumerates every sequence of a scenario's actions up to its depth. `python -m tests.control.search N` adds N steps."""
+"""Enumerates every short sequence of actions. `python -m tests.control.search N` searches N steps deeper."""
 
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -118,7 +118,7 @@ SCENARIOS = {
 
 
 def search_scenario(name, extra_depth=0):
-    """Return the number of sequences. A failover follows each step. Raise `InvariantError` with the first that fails."""
+    """Return the number of sequences. A failover follows each step. Raise `InvariantError` with one that fails."""
     scenario, world = SCENARIOS[name], World()
     for action in scenario.prefix:
         assert action(world)

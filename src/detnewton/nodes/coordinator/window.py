@@ -1,11 +1,9 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import islice, takewhile
-
-from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
@@ -13,7 +11,6 @@ from detnewton.data.listing import DataLocation
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.codec import encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
@@ -22,7 +19,6 @@ from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
-    compute_snapshots_digest,
 )
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.verdicts.ledger import Verdict
@@ -39,13 +35,10 @@ VerdictFinder = Callable[[Catalog], Verdict | None]
 @dataclass(frozen=True, kw_only=True)
 class WindowListing:
     spec: RetrainSpec
-    """With the digests of what was found."""
     snapshots: list[Snapshot]
     """Newest first."""
     ages: list[int]
     """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
-    logical_times: dict[str, int]
-    """Of each older snapshot, skipped or not."""
     skipped_snapshots: dict[str, str]
     """The cause for each older snapshot that was skipped."""
     reusable_snapshots: dict[str, Snapshot]
@@ -110,13 +103,11 @@ def list_window(
     # The snapshots behind a directory that cannot be listed have unknown ages.
     dated_series = takewhile(lambda _: not (unlisted and spec.settings.half_life), series)
     candidates = islice(dated_series, LOOKBACK_FACTOR * window_size)
-    logical_times: dict[str, int] = {}
     older: list[Snapshot] = []
     ages = [0]
     skipped: dict[str, str] = {}
     thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
     while batch := dict(islice(candidates, window_size - 1 - len(older) - len(unreplaced_names))):
-        logical_times |= batch
         for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, list(batch), thread_count), strict=True):
             if cause is None:
                 older.append(reusable[name])
@@ -124,17 +115,10 @@ def list_window(
             else:
                 skipped[name] = cause
 
-    listed_spec = replace(
-        spec,
-        listing_digest=compute_snapshots_digest([newest.identity]) if config.has_root or not spec.manifest else "",
-        window_digest=compute_snapshots_digest([snapshot.identity for snapshot in older]) if older else "",
-        snapshot_ages=select_snapshot_ages(ages, spec.settings.half_life),
-    )
     return WindowListing(
-        spec=listed_spec,
+        spec=spec,
         snapshots=[newest, *older],
         ages=ages,
-        logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
@@ -164,13 +148,8 @@ def _iterate_older_snapshots(
     )
 
 
-def compute_window_change_digest(snapshots: Iterable[Snapshot]) -> str:
-    """Return `RetrainInput.change_digest`."""
-    return compute_snapshots_digest([encode_value(sorted(item.catalog.change_digests.items())) for item in snapshots])
-
-
 def select_snapshot_ages(ages: list[int], half_life: float | None) -> tuple[int, ...]:
-    """Return `RetrainSpec.snapshot_ages`, which is part of the retrain id only where it changes the weights."""
+    """Return `RetrainSpec.snapshot_ages`, which is empty unless it changes the weights."""
     return () if half_life is None or ages == list(range(len(ages))) else tuple(ages)
 
 
@@ -185,9 +164,6 @@ class CatalogCache:
         key = listing.spec.model, listing.spec.publish
         self._listings.pop(key, None)
         self._listings[key] = marker, listing
-
-    def find_listing(self, spec: RetrainSpec) -> WindowListing | None:
-        return next((listing for _, listing in self._listings.values() if spec == listing.spec), None)
 
     def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
         """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""
