@@ -26,7 +26,10 @@ def release():
 
 @pytest.fixture(autouse=True)
 def data_directory(extract_fixture):
-    return extract_fixture("data")
+    """`hour-3` is moved out of it, so that the stored request for it keeps waiting."""
+    directory = extract_fixture("data")
+    (directory / "hour-3").rename(directory.parent / "hour-3")
+    return directory
 
 
 def read_ids(directory):
@@ -61,7 +64,6 @@ def test_repeated_request_does_not_undo_the_revert(name, options, data_directory
 @for_each_source
 def test_due_retrain_does_not_undo_the_revert(name, data_directory, extract_fixture, upgrade_cluster):
     shutil.rmtree(data_directory / "hour-1")
-    shutil.rmtree(data_directory / "hour-3")
     schedule = "{enabled=true, interval_seconds=0.2}"
     options = ["--set=training.window=2", f"--set=schedule={schedule}", f"--set=models.other={{schedule={schedule}}}"]
     cluster = upgrade_cluster(extract_fixture(name), *options)
@@ -73,6 +75,7 @@ def test_due_retrain_does_not_undo_the_revert(name, data_directory, extract_fixt
 
 def test_retrain_that_spans_the_upgrade_is_not_repeated(data_directory, extract_fixture, upgrade_cluster):
     client = upgrade_cluster(directory := extract_fixture("replicas-1"), SALES_MODEL).client
+    (data_directory.parent / "hour-3").rename(data_directory / "hour-3")
     status = client.wait_for_retrain(read_ids(directory)["waiting"], timeout_seconds=120)
     assert status.state == "published" and "sale" not in client.get_model().feature_names
     client.revert_model(next(item.version for item in client.list_retrains() if item.snapshot == "hour-1"))
@@ -82,7 +85,6 @@ def test_retrain_that_spans_the_upgrade_is_not_repeated(data_directory, extract_
 
 
 def test_reverted_rerun_is_not_repeated(data_directory, extract_fixture, upgrade_cluster):
-    shutil.rmtree(data_directory / "hour-3")
     client = upgrade_cluster(directory := extract_fixture("replicas-1"), SALES_MODEL, VIEWS_MODEL).client
     reverted_version, retrain_id = (
         client.get_model().version,
@@ -98,14 +100,13 @@ def test_reverted_rerun_is_not_repeated(data_directory, extract_fixture, upgrade
 def test_every_correction_of_a_reverted_snapshot_needs_allow_older(
     name, data_directory, extract_fixture, upgrade_cluster
 ):
-    shutil.rmtree(data_directory / "hour-3")
     client = upgrade_cluster(directory := extract_fixture(name)).client
     reverted_version = client.get_model().version
-    os.utime(data_directory / "hour-2/small.parquet")
     rewrite_manifest(data_directory / "hour-2")
     for version in (reverted_version, client.get_retrain(read_ids(directory)["reverted"]).version):
         for settings in ({}, {"reserved_columns": ["sale", "view"]}, {"exclude": ["sale"]}):
             client.revert_model(version)
+            os.utime(data_directory / "hour-2/small.parquet")
             with pytest.raises(DetnewtonError, match=r"operator's last revert.*--allow-older") as refusal:
                 client.submit_retrain("hour-2", window=2, **settings)
             assert "has been replaced" not in str(refusal.value)
