@@ -22,3 +22,5 @@ The refusal also calls the model replaced if a revert has returned to it.
 **Test.** `tests/coordinator/test_legacy_reserved_columns.py`, with an expected failure for the open case.
 
 **Cost.** A real correction of such a retrain that only removes a name from `reserved_columns` needs `--allow-older`.
+
+**Closed** by the [state importer](state-importer.md): a watermark refuses the repetition, whatever its id. The tests are now in `tests/upgrade/test_reserved_columns.py`.

@@ -11,3 +11,5 @@ An entry with a request id is not compared as an earlier release's.
 **Fix.** Not built. The comparison could try the request id with each subset of the implied columns, as `adopt_issued_id` does for the retrain's id.
 
 **Test.** `test_retrain_that_spans_the_upgrade_is_not_repeated` in `tests/coordinator/test_legacy_reserved_columns.py` has the expected failure.
+
+**Closed** by the [state importer](state-importer.md): a watermark refuses the repetition, whatever its id. The tests are now in `tests/upgrade/test_reserved_columns.py`.

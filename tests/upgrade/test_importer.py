@@ -11,18 +11,21 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.admission import describe_rollback
+from detnewton.control.draft import StateDraft
 from detnewton.control.order import resolve_snapshot
+from detnewton.control.publication import choose_version
 from detnewton.control.schedule import name_due_snapshot
 from detnewton.control.state import ClusterState, Interruption, Origin
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
-from detnewton.nodes.coordinator.retrain_lookup import find_retrain
+from detnewton.nodes.coordinator.retrain_lookup import find_retrain, read_trained_version, summarize_round
 from detnewton.storage.consensus.store import Put, ValueEquals
 from tests.control.world import CONFIG
 from tests.history.conftest import start_replicas  # noqa: F401
 from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 MIDNIGHT = 1_799_452_800
 
@@ -181,14 +184,16 @@ async def test_scheduled_retrain_of_format_version_1_has_no_permission(cluster):
 
 
 async def test_record_without_settings_is_not_merged_with_the_configured_request(cluster):
+    rounds = [summarize_round(build_commit(1).summary, 0.0)]
     await cluster.put_queue(
-        build_record("long", "hour-1", state="rejected", settings=None),
+        build_record("long", "hour-1", state="rejected", settings=None, rounds=rounds),
         build_record("queued", "hour-1", settings=None),
     )
     await cluster.put_value("inputs/queued", {"spec": {"settings": {"l2": 0.5}}})
     state = await cluster.import_state()
     assert state.retrains["long"].attempt.state is RetrainState.REJECTED
     assert state.retrains[state.aliases["queued"]].request.settings.l2 == 0.5
+    assert state.get_model("default").snapshots["hour-1"].sampling is None
 
 
 async def test_store_that_is_behind_the_archive_repeats_nothing(cluster):
@@ -211,6 +216,16 @@ async def test_stated_rates_have_precedence_over_those_of_the_checkpoint(cluster
     )
     records = (await cluster.import_state()).get_model("default").snapshots
     assert [records[f"hour-{hour}"].sampling.rate for hour in range(3)] == [0.1, 0.2, 0.3]
+
+
+@expect_known_issue("a model of release 0.2.0 or earlier does not state its rate")
+async def test_revert_keeps_the_imported_rate(cluster):
+    version = await cluster.publish_snapshot("hour-1", checkpoint={"settings": {"negative_sampling_rate": 0.3}})
+    draft = StateDraft(await cluster.import_state(), CONFIG, MIDNIGHT)
+    assert draft.state.get_model("default").snapshots["hour-1"].sampling.rate == 0.3
+    choose_version(draft, await read_trained_version(cluster.log, await cluster.log.read_version(version)), version + 1)
+    sampling = draft.state.get_model("default").snapshots["hour-1"].sampling
+    check_expectation(sampling.rate == 0.3, sampling)
 
 
 async def test_verdicts_workers_and_due_times_are_imported(cluster):

@@ -41,6 +41,11 @@ since_release_0_2 = pytest.mark.parametrize("release", ["release_0_2", "release_
 since_release_0_3 = pytest.mark.parametrize("release", ["release_0_3", "release_0_4"])
 
 
+def is_superseded_follow_up(status, partial_status):
+    is_superseded = status["reason"] == "the partial model that it would replace is no longer in service"
+    return is_superseded and (partial_status["snapshot"], partial_status["state"]) == (status["snapshot"], "published")
+
+
 def assert_versions_are_served(cluster, responses):
     for path in filter(re.compile(r"/v1/(models|rounds)/\d+").fullmatch, responses):
         assert_contains(fetch_json(cluster, path), responses[path], path)
@@ -93,7 +98,9 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
         assert_contains(fetch_json(cluster, path), responses[path], path)
     for status in finished:
         path = f"/v1/retrains/{status['id']}"
-        assert_contains(fetch_json(cluster, path), {key: status[key] for key in (*RETRAIN_KEYS, "settings")}, path)
+        # A follow-up that was superseded leaves its retrain as it was.
+        expected = next((other for other in finished if is_superseded_follow_up(status, other)), status)
+        assert_contains(fetch_json(cluster, path), {key: expected[key] for key in (*RETRAIN_KEYS, "settings")}, path)
     assert_contains(fetch_json(cluster, "/v1/schedule")["settings"], responses["/v1/schedule"]["settings"], "schedule")
 
     status = cluster.client.wait_for_retrain(unfinished["id"], timeout_seconds=120)

@@ -64,8 +64,8 @@ def test_repeated_request_does_not_undo_the_revert(name, options, data_directory
 @for_each_source
 def test_due_retrain_does_not_undo_the_revert(name, data_directory, extract_fixture, upgrade_cluster):
     shutil.rmtree(data_directory / "hour-1")
-    schedule = "{enabled=true, interval_seconds=0.2}"
-    options = ["--set=training.window=2", f"--set=schedule={schedule}", f"--set=models.other={{schedule={schedule}}}"]
+    options = ["--set=training.window=2", "--set=schedule.enabled=true", "--set=schedule.interval_seconds=0.2"]
+    options.append("--set=models.other={schedule={enabled=true, interval_seconds=0.2}}")
     cluster = upgrade_cluster(extract_fixture(name), *options)
     # `default` has priority, so its retrain of `hour-2` would have started before that of `other` has finished.
     other_client = Client(cluster.urls, cluster.reader_token, model="other")

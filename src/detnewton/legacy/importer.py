@@ -203,7 +203,8 @@ def _build_snapshot_records(
     """Of several statements of a snapshot's sampling rate, the last one below applies."""
     samplings = {item.snapshot: item.sampling for item in history.publications if item.sampling}
     samplings |= history.baseline_samplings
-    trained = (retrain.request for retrain in retrains if retrain.attempt.rounds and not retrain.attempt.interruption)
+    with_settings = (retrain for retrain in retrains if retrain.id == retrain.request.compute_id())
+    trained = (item.request for item in with_settings if item.attempt.rounds and not item.attempt.interruption)
     samplings |= {request.snapshot.name: Sampling.from_settings(request.settings) for request in trained}
     samplings |= history.window_samplings
     samplings |= {name: Sampling(rate, stored.rate_columns) for name, rate in stored.stated_rates.items()}
