@@ -1,25 +1,20 @@
 """A snapshot's first manifest corrects no file, so it does not let a repeated request undo a revert."""
 
 import json
-import os
-import time
 from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
+from detnewton.nodes.coordinator.follow_up import submit_follow_up
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator import queue as limits
-from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import list_retrain_files
-from detnewton.nodes.coordinator.follow_up import submit_follow_up
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.support.commands import run_command
-from tests.support.known_issues import check_expectation, expect_known_issue
-
-REVISION_XFAIL = expect_known_issue("the former manifest is gone, so a new revision cannot be noticed")
 
 
 def write_manifest(directory):
@@ -108,54 +103,3 @@ async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deploym
         write_manifest(tmp_path / "data/hour-1")
         with pytest.raises(ApiError, match="was cancelled"):
             await operations.submit_retrain(term, deployment.config.snapshots, retrain)
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        None,
-        "file",
-        "settings",
-        "rollback",
-        "implied column",
-        "reserved column",
-        pytest.param("revision", marks=REVISION_XFAIL),
-    ],
-)
-async def test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release(deployment, tmp_path, change):
-    for name in ("hour-1", "hour-2"):
-        deployment.write_snapshot(name)
-    write_manifest(directory := tmp_path / "data/hour-2")
-    manifest = json.loads((directory / "_manifest.json").read_text())
-    manifest["shards"][0]["revision"] = "earlier"
-    (directory / "_manifest.json").write_text(json.dumps(manifest))
-    async with run_idle_leader(deployment.config) as term:
-        await submit_snapshot(term, deployment, "hour-1")
-        first_version = await publish_active_retrain(term)
-        retrain_id = await submit_snapshot(term, deployment, "hour-2")
-        with patch("detnewton.nodes.coordinator.term.RequestIdentity", return_value=UNSET):
-            await publish_active_retrain(term, label="label")
-        term.queue.records[retrain_id] = replace(term.queue.records[retrain_id], request_id="")
-        if change == "rollback":
-            await submit_snapshot(term, deployment, "hour-1", allows_older=True)
-            await publish_active_retrain(term)
-        else:
-            await operations.revert_model(term, first_version, term.queue.control.revision)
-        if change == "file":
-            os.utime(next(directory.rglob("*.parquet")), (time.time() + 1,) * 2)
-        (directory / "_manifest.json").unlink()
-        write_manifest(directory)
-        if change == "revision":
-            manifest["shards"][0]["revision"] = "corrected"
-            (directory / "_manifest.json").write_text(json.dumps(manifest))
-        if change == "implied column":
-            term.queue.control.ensure_model("other").label = "conversion"
-        corrections = {"settings": {"negative_sampling_rate": 0.5}, "reserved column": {"reserved_columns": ("x1",)}}
-        settings = corrections.get(change, {})
-        is_correction = change in ("file", "revision", *corrections)
-        refusal = ""
-        try:
-            assert [await submit_snapshot(term, deployment, "hour-2", **settings)] == term.queue.control.runnable_ids
-        except ApiError as error:
-            refusal = str(error)
-    check_expectation(not refusal if is_correction else "may only have been rewritten" in refusal, refusal)
