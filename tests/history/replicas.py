@@ -1,7 +1,7 @@
 """Replicas in one event loop, with real sockets and directories, around one shared store."""
 
 import socket
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 import numpy as np
@@ -12,6 +12,7 @@ from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import Outcome, RoundKind, RoundSummary
 from detnewton.model import Model
 from detnewton.retrain.instructions import Commit
+from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.store import Put, Store, ValueEquals
@@ -159,6 +160,12 @@ class Replica:
 
     def has_blobs(self, commit):
         return all(map(self.index.blobs.has_blob, commit.blobs))
+
+    def list_other_digests(self):
+        """Return the blobs on disk, except the root and the documents of the head."""
+        with suppress(CorruptFileError):  # The head has advanced since the state was read.
+            return self.index.blobs.list_digests() - self.index.read_document_digests(self.index.read_state().head)
+        return self.index.blobs.list_digests()
 
     async def wait_until_complete(self, version):
         await wait_until_async(lambda: self.history.get_statistics().complete_version >= version)

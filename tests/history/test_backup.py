@@ -111,7 +111,7 @@ async def test_backup_takes_a_corrupt_file_from_another_replica_or_fails(deploym
     for replica in replicas[:2]:
         flip_byte(replica.index.blobs.get_path(commits[0].record_digest))
         flip_byte(replica.index.get_entry_path(2))
-    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 6
+    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 6 + 1  # With the root.
     flip_byte(replicas[2].index.blobs.get_path(commits[0].record_digest))
     with pytest.raises(CorruptFileError, match="version 1"):
         create_backup(tmp_path / "cluster", tmp_path / "failed")

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import shutil
+from contextvars import ContextVar
 from itertools import pairwise
 from pathlib import Path
 
@@ -52,7 +53,7 @@ async def test_replica_that_refused_records_is_no_source(start_replicas, tmp_pat
         create_backup(full.data_directory, tmp_path / "backup")
     with pytest.raises(CorruptFileError, match="has not been received"):
         restore_backup(full.data_directory, tmp_path / "restored", 0)
-    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 2 * (complete_count + 2)
+    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 2 * (complete_count + 2) + 1
 
 
 async def test_backup_waits_for_a_record_that_is_in_transit(start_replicas, tmp_path, monkeypatch):
@@ -64,22 +65,25 @@ async def test_backup_waits_for_a_record_that_is_in_transit(start_replicas, tmp_
     replica.index.blobs.get_path(commit.record_digest).unlink()
     blobs = {commit.record_digest: [commit.blobs[commit.record_digest]]}
     monkeypatch.setattr("time.sleep", lambda _: replica.index.blobs.write_blobs(blobs))
-    assert create_backup(replica.data_directory, tmp_path / "backup").blob_count == 2
+    assert create_backup(replica.data_directory, tmp_path / "backup").blob_count == 3
 
 
-@pytest.mark.parametrize("paused_read", [0, 1, 2])
+@pytest.mark.parametrize("paused_read", range(5))
 async def test_backup_that_overlaps_an_expiry_restores(start_replicas, tmp_path, monkeypatch, paused_read):
     """The versions that the backup started with expire before its blob read number `paused_read`."""
     (replica,) = await start_replicas(1, max_record_bytes=2500, maintenance_interval_seconds=0.02)
     commits = await publish_versions(replica, 2)
     loop, read_blob, read_numbers = asyncio.get_running_loop(), BlobDirectory.read_blob, iter(range(100))
 
+    is_backup = ContextVar("is_backup", default=False)
+    is_backup.set(True)  # The replica's tasks, which read roots, have started with the default.
+
     async def expire_versions():
         commits.extend(await publish_versions(replica, 3))
         await wait_until_async(lambda: replica.index.blobs.list_digests().isdisjoint(commits[1].blobs))
 
     def read_after_expiry(blobs, digest):
-        if next(read_numbers, None) == paused_read:
+        if is_backup.get() and next(read_numbers, None) == paused_read:
             asyncio.run_coroutine_threadsafe(expire_versions(), loop).result()
         return read_blob(blobs, digest)
 
@@ -103,6 +107,7 @@ async def test_earlier_backup_does_not_hide_the_replicas(start_replicas, tmp_pat
     await replica.stop()
     data_directory = Path(shutil.copytree(replica.data_directory, tmp_path / "state" / replicas_name / "replica-0"))
     (data_directory / "consensus").mkdir()
+    (data_directory / "consensus/store.sqlite").touch()
     assert create_backup(tmp_path / "state", tmp_path / "tuesday").version == 2
     flip_byte(VersionIndex(data_directory).get_entry_path(1))
     with pytest.raises(AuditError, match=str(data_directory)):

@@ -35,7 +35,7 @@ async def test_damaged_entry_is_skipped_only_by_a_backup_on_request(start_replic
     with pytest.raises(CorruptFileError, match=r"version 1: .*backup --skip-damaged"):
         restore_backup(replica.data_directory, tmp_path / "refused", 3, skips_damaged=True)
     assert "lost: 1." in create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True).omissions[0]
-    restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 3)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 2)
     (restored,) = await start_replicas(1, name="restored")
     assert (await restored.log.read_channel(Channel.PUBLISHED)).decode_model() == commits[-1].model
 

@@ -36,7 +36,7 @@ async def test_expiry_keeps_models_and_what_the_newest_version_needs(start_repli
     await replicas[0].append_commit(reference=b"third")
     newest = await replicas[0].append_commit()
     expected_digests = {published.checkpoint_digest, published.reference_digest, *newest.blobs}
-    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    await wait_until_async(lambda: all(replica.list_other_digests() == expected_digests for replica in replicas))
     assert (await replicas[1].log.read_version(1)).decode_summary() == first.summary
     entry = await replicas[0].log.republish_version(1, FENCE)
     assert entry.decode_model().coefficients == first.model.coefficients
@@ -83,13 +83,13 @@ async def test_size_limit_expires_the_oldest_records_and_a_rebuilt_replica_agree
     replicas = await start_replicas(max_record_bytes=35_000, **FREQUENT_MAINTENANCE)
     commits = [await replicas[0].append_commit(record_bytes=10_000) for _ in range(8)]
     expected_digests = {digest for commit in commits[5:] for digest in commit.blobs}
-    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    await wait_until_async(lambda: all(replica.list_other_digests() == expected_digests for replica in replicas))
     await replicas[2].stop()
     shutil.rmtree(replicas[2].data_directory)
     await replicas[2].start()
     await replicas[2].wait_until_complete(8)
     assert replicas[2].history.get_statistics().expired_version == 5
-    assert replicas[2].index.blobs.list_digests() == expected_digests
+    assert replicas[2].list_other_digests() == expected_digests
 
 
 async def test_returning_replica_deletes_expired_records_before_it_fetches_others(start_replicas):
@@ -108,7 +108,7 @@ async def test_returning_replica_deletes_expired_records_before_it_fetches_other
             held_counts.append(sum(returning.index.blobs.has_blob(commit.record_digest) for commit in old_commits))
 
     for replica in (leader, other):
-        await wait_until_async(lambda replica=replica: len(replica.index.blobs.list_digests()) == 6)
+        await wait_until_async(lambda replica=replica: len(replica.list_other_digests()) == 6)
         replica.on_request = count_old_records
     returning.config = replace(returning.config, maintenance_interval_seconds=3600)
     await returning.start()
@@ -121,10 +121,10 @@ async def test_upload_that_ends_after_its_version_is_indexed_or_expired_is_colle
     expired = await replica.append_commit()
     replica.index.blobs.get_path(expired.record_digest).unlink()
     newest = await replica.append_commit()
-    await wait_until_async(lambda: replica.index.blobs.list_digests() == set(newest.blobs))
+    await wait_until_async(lambda: replica.list_other_digests() == set(newest.blobs))
     late_blobs = {encoded.digest: [encoded.data] for encoded in map(replica.index.read_entry, (1, 2))}
     replica.index.blobs.write_blobs(late_blobs | {expired.record_digest: [expired.blobs[expired.record_digest]]})
-    await wait_until_async(lambda: replica.index.blobs.list_digests() == set(newest.blobs))
+    await wait_until_async(lambda: replica.list_other_digests() == set(newest.blobs))
 
 
 async def test_blobs_of_a_rejected_commit_are_collected_after_the_timeout(start_replicas):
@@ -132,7 +132,7 @@ async def test_blobs_of_a_rejected_commit_are_collected_after_the_timeout(start_
     saved = await replicas[0].append_commit()
     with pytest.raises(CommitRejectedError):
         await replicas[0].log.append_commit(build_commit(2), ValueEquals(FENCE.key, b"superseded"))
-    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == set(saved.blobs) for replica in replicas))
+    await wait_until_async(lambda: all(replica.list_other_digests() == set(saved.blobs) for replica in replicas))
 
 
 async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(start_replicas):
@@ -149,7 +149,7 @@ async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(star
     replicas[0].store.on_transaction = pause_transaction
     append = asyncio.create_task(replicas[0].log.append_commit(commit, FENCE))
     await is_paused.wait()
-    await wait_until_async(lambda: not any(replica.index.blobs.list_digests() for replica in replicas))
+    await wait_until_async(lambda: not any(replica.list_other_digests() for replica in replicas))
     may_resume.set()
     await append
     assert sum(replica.has_blobs(commit) for replica in replicas) >= 2

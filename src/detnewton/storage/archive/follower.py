@@ -208,11 +208,11 @@ def _check_same_digest(head: Head, digest: str | None, holder: str) -> None:
 
 
 def _check_not_rolled_back(head: Head, state: IndexState | ReplicaState, holder: str) -> None:
-    counters = {"version": (head.version, state.version), "commit": (head.sequence_number, state.head.sequence_number)}
+    counters = {"version": (head.version, state.version), "change": (head.sequence_number, state.head.sequence_number)}
     for name, (stored_number, known_number) in counters.items():
         if stored_number < known_number:
             raise HistoryUnavailableError(
-                f"the store is at {name} {stored_number}, but {holder} holds the confirmed {name} {known_number}: "
+                f"the store is at {name} {stored_number}, but {holder} holds the committed {name} {known_number}: "
                 "the store is stale or was rolled back"
             )
     if head.version == state.version:
