@@ -7,12 +7,9 @@ from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
-from tests.history.test_schedules import set_schedule
 
-from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.storage.archive import offline
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from tests.history.replicas import FENCE, build_commit, flip_byte
@@ -27,7 +24,7 @@ async def read_resume_states(replica):
 
 
 class Workload:
-    """The schedule's `interval_seconds` counts its changes."""
+    """One document counts its changes, and another is written with each version."""
 
     def __init__(self, leader, generator):
         self.leader, self.generator = leader, generator
@@ -38,14 +35,15 @@ class Workload:
         leader, generator = self.leader, self.generator
         if generator.random() < 0.3:
             self.change_count += 1
-            await set_schedule(leader, "default", ScheduleSettings(interval_seconds=self.change_count))
+            await leader.log.save_documents({"schedule": b"%d" % self.change_count}, FENCE)
         version = await leader.log.get_next_version()
+        writes = {"version": b"%d" % version}
         if version > 1 and generator.random() < 0.15:
-            await leader.log.republish_version(generator.randrange(max(1, version - 8), version), FENCE)
+            await leader.log.republish_version(generator.randrange(max(1, version - 8), version), FENCE, writes)
         else:
             state = generator.choice([None, None, RetrainState.PUBLISHED, RetrainState.REJECTED])
             commit = build_commit(version, state=state, reference=generator.randbytes(50))
-            await leader.log.append_commit(commit, FENCE, None, generator.choice(MODEL_NAMES))
+            await leader.log.append_commit(commit, FENCE, writes, generator.choice(MODEL_NAMES))
         self.expected_by_version[version] = await read_resume_states(leader), self.change_count
 
 
@@ -84,6 +82,6 @@ async def test_each_backup_fails_or_restores_the_next_retrains_inputs(start_repl
         restore_backup(path, tmp_path / f"restored-{number}/replica-0", 0)
         (restored,) = await start_replicas(1, name=f"restored-{number}")
         assert await read_resume_states(restored) == expected_states
-        override = (await read_control(restored.store)).schedule.override
-        assert (override.interval_seconds if override else 0) >= change_count
+        assert int(restored.log.get_documents().get("schedule", 0)) >= change_count
+        assert int(restored.log.get_documents()["version"]) == backup.result().version
         await restored.stop()

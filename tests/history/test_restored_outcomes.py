@@ -1,19 +1,13 @@
 """A restore keeps each model's last rejection, failure or cancellation."""
 
 import pytest
-from tests.history.test_schedules import restore_control
 
-from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState
 from detnewton.storage.archive.backup import restore_backup
-from detnewton.storage.archive.index import VersionIndex
-from tests.coordinator.test_queue import build_input
 from tests.history.test_gate_commands import run_retrain, write_hours
 from tests.support.waiting import wait_until
 
 
 def restore_cluster(start_cluster, tmp_path, original, minimum_version):
-    wait_until(lambda: VersionIndex(original.state_directory / "replicas/replica-0").read_schedules().failures)
     original.stop()
     restore_backup(original.state_directory, tmp_path / "restored/replicas/replica-0", minimum_version)
     return start_cluster(tmp_path / "data", replica_count=1, state_directory=tmp_path / "restored").client
@@ -53,18 +47,16 @@ def test_status_reports_a_cancellation_after_a_restore_until_the_request_is_repe
     assert list_retrain_problems(client) == []
 
 
-@pytest.mark.parametrize("is_cancelled", [True, False])
-async def test_cancelled_alias_does_not_fire_again_beside_a_queued_retrain(start_replicas, tmp_path, is_cancelled):
-    (replica,) = await start_replicas(1)
-    queue = RetrainQueue(ControlState(), {})
-    schedule, alias = queue.control.schedule, queue.submit(build_input("hour-1", shard_count=0), 0.0, 0, "no marker")
-    schedule.fired_due_times, schedule.last_retrain_id, schedule.resolved_retrain_id = [3600.0], alias, alias
-    queue.resolve(alias, retrain_id := queue.submit(build_input("hour-1"), 0.0, 0, origin=queue.records[alias]), {})
-    if is_cancelled:
-        queue.cancel(retrain_id, None, 0.0)
-    queue.submit(build_input("hour-1", model="other"), 0.0, 0)
-    restored = await restore_control(start_replicas, tmp_path, replica, queue.control)
-    assert restored.schedule.fired_due_times == [3600.0] * is_cancelled
+def test_queued_retrain_runs_after_a_restore(start_cluster, tmp_path):
+    data_directory = write_hours(tmp_path / "data", 2, unfit_hours=set())
+    original = start_cluster(data_directory, replica_count=1)
+    run_retrain(original, 0)
+    (data_directory / "hour-1").rename(tmp_path / "late")
+    retrain_id = original.client.submit_retrain("hour-1")
+    client = restore_cluster(start_cluster, tmp_path, original, 60)
+    (tmp_path / "late/_SUCCESS").touch()
+    (tmp_path / "late").rename(data_directory / "hour-1")
+    assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
 
 
 def test_revert_to_the_restored_model_in_service_is_an_operators_choice(start_cluster, tmp_path):

@@ -101,10 +101,10 @@ async def test_returning_replica_deletes_expired_records_before_it_fetches_other
         await leader.append_commit(record_bytes=10_000)
     for replica in (leader, other):
         await wait_until_async(lambda replica=replica: replica.history.get_statistics().expired_version == 4)
-    held_counts = []
+    held_counts, root_digest = [], leader.index.read_state().head.root_digest
 
     async def count_old_records(request):
-        if request.method == "GET" and "/blobs/" in request.path:
+        if request.method == "GET" and "/blobs/" in request.path and not request.path.endswith(root_digest):
             held_counts.append(sum(returning.index.blobs.has_blob(commit.record_digest) for commit in old_commits))
 
     for replica in (leader, other):
