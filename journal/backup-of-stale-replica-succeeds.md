@@ -23,3 +23,5 @@ load, faults and expiry, and compares each restored cluster's next retrain, verd
 **Cost.** One more file, and `schedule_revision` in the health response. The wait is up to 5 s if no machine accepts a connection, and 15 s if one
 hangs (the timeouts; not measured). A replica that was both stopped and out of reach of all others gets only the notice, and one that this release has
 never started gets no check.
+
+**Closed** by [cluster identity and proven backups](cluster-identity.md).

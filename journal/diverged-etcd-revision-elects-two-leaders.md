@@ -32,3 +32,5 @@ and 3.5.16. 3.6 and 3.7 were not run.
 that differ while the third is absent both answer 503.
 
 **Limit.** Damage that occurs while a member runs, and leaves every value's checksum valid, is noticed only by the next comparison.
+
+**Narrowed** by [cluster identity and proven backups](cluster-identity.md): a value that changes without a write is refused at once.

@@ -9,3 +9,5 @@
 **Not built.** The catch-up could prefer peers that have confirmed their head with the store. It was not tried. Empty both replicas.
 
 **Test.** The expected failure `test_empty_replica_can_leave_a_history_that_precedes_a_restore` in `tests/history/test_repair.py`.
+
+**Closed** by [cluster identity and proven backups](cluster-identity.md).

@@ -17,3 +17,5 @@ lost both entries that have the known digest, for which `test_entry_is_repaired_
 `test_stored_entry_of_another_history_is_replaced` in `tests/history/test_repair.py`.
 
 **Cost.** One more local read for each repair. If consecutive entries are damaged, the peer needs an intact entry at or above the last of them.
+
+**Closed** by [cluster identity and proven backups](cluster-identity.md).

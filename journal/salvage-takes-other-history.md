@@ -12,3 +12,5 @@
 
 **Cost.** One read for each disk. If the entry that has that digest is damaged too, the comparison is not made, and the bug remains.
 `test_salvage_with_two_damaged_entries_does_not_follow_a_shorter_history` is that expected failure.
+
+**Closed** by [cluster identity and proven backups](cluster-identity.md).

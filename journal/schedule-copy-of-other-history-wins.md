@@ -16,3 +16,5 @@ its copy is confirmed. See `test_disk_that_precedes_a_restore_gives_up_its_sched
 
 **Cost.** One more request to each peer in a catch-up. A change of a schedule on such a disk still counts as later, and its whole copy then
 replaces the current one. `test_schedule_change_on_a_disk_that_precedes_a_restore_keeps_the_rates` is that expected failure.
+
+**Closed** by [cluster identity and proven backups](cluster-identity.md).
