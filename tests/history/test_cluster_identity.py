@@ -2,26 +2,35 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import msgspec
 import pytest
 
-from detnewton.concurrency.tasks import run_in_background
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import read_checksummed_file, write_checksummed_file
 from detnewton.storage.archive.head import HEAD_KEY, build_legacy_head, read_head
+from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.store import Put
 from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.history.test_commands import publish_snapshot, write_snapshots
 from tests.history.test_documents import read_documents
-from tests.support.waiting import wait_until_async
+from tests.support.http import send_request
+from tests.support.waiting import wait_until, wait_until_async
 
 
 async def stop_replicas(replicas):
     for replica in replicas:
         await replica.stop()
+
+
+def send_health_request(url):
+    with suppress(OSError):
+        return send_request(f"{url}/readyz", None)[0]
+    return None
 
 
 def replace_disk(replica, source_directory):
@@ -67,15 +76,39 @@ async def test_disk_that_precedes_a_restore_supplies_nothing_and_does_not_start(
     replace_disk(old, original.data_directory)
     await old.serve_routes()
     await current.serve_routes()
-    async with run_in_background(old.history.catch_up(force=is_forced)) as catch_up:
-        await current.history.catch_up(force=is_forced)
-        await current.open_log()
-        assert await read_documents(current) == {"queue": b"1", "rates": b"0.5"}
-        await wait_until_async(lambda: "start with an empty data directory" in old.history.problem)
-        assert not catch_up.done()
+    with pytest.raises(ForeignDiskError, match="start with an empty data directory"):
+        await old.history.catch_up(force=is_forced)
+    await current.history.catch_up(force=is_forced)
+    await current.open_log()
+    assert await read_documents(current) == {"queue": b"1", "rates": b"0.5"}
     await other.stop()
     with pytest.raises(HistoryUnavailableError, match="its cluster_id is initial"):
         await current.log.save_documents({"queue": b"2"}, FENCE)
+
+
+def test_restored_replicas_restart_beside_a_disk_that_precedes_the_restore(start_cluster, tmp_path):
+    data_directory = write_snapshots(tmp_path / "data", 3)
+    original = start_cluster(data_directory)
+    publish_snapshot(original, "hour-0")
+    create_backup(original.state_directory, tmp_path / "backup")
+    publish_snapshot(original, "hour-2")
+    original.stop()
+    names, directory = [f"replica-{index}" for index in range(3)], tmp_path / "restored/replicas"
+    for name in names:
+        restore_backup(tmp_path / "backup", directory / name, 0)
+    cluster = start_cluster(data_directory, state_directory=directory.parent)
+    for name in names:
+        cluster.kill_node(name)
+    shutil.rmtree(directory / "replica-2")
+    shutil.move(original.state_directory / "replicas/replica-2", directory)
+    for name in names:
+        cluster.restart_node(name)
+    wait_until(lambda: [send_health_request(url) for url in cluster.urls] == [200, 200, 503])
+    assert cluster.client.get_model().snapshot == "hour-0"
+    assert publish_snapshot(cluster, "hour-1").snapshot == "hour-1"
+    assert "empty data directory" in cluster.client.get_status().replicas[2].reason
+    with pytest.raises(HistoryUnavailableError, match="a restore separates the source"):
+        create_backup(directory / "replica-2", tmp_path / "refused")
 
 
 async def test_empty_replica_copies_the_cluster_of_a_majority(restore_deployment):

@@ -194,7 +194,7 @@ class HistoryCopy:
                 failures.append(error)
         if failures and not self._skips_damaged:
             raise CorruptFileError(f"{failures[0]}; {OPTION_HINT}")
-        if failures:
+        if failures and self._skips_entries:  # A backup must have the file. A restored replica copies a peer's.
             self._target.write_legacy_schedules(b"{}")
         return not failures and newest.head.root_digest is not None
 

@@ -12,6 +12,7 @@ from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.archive.wire import BlobInventory, ReplicaState
+from detnewton.storage.consensus.directory import ForeignDiskError
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
 _MIN_BATCH_LENGTH = 256
@@ -88,7 +89,10 @@ def _choose_cluster_id(archive: Archive, inventories: dict[PeerArchive, BlobInve
     disk_counts = Counter(head.cluster_id for head in heads.values())
     for head in heads.values():
         if len(disk_counts) == 1 or disk_counts[head.cluster_id] >= compute_majority(len(archive.peers) + 1):
-            archive.index.check_same_cluster(head)
+            try:
+                archive.index.check_same_cluster(head)
+            except HistoryUnavailableError as error:
+                raise ForeignDiskError(str(error)) from error
             return head.cluster_id
     if heads:
         holders = ", ".join(f"{name} has {head.cluster_id}" for name, head in sorted(heads.items()))

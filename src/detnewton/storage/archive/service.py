@@ -26,6 +26,7 @@ from detnewton.storage.archive.recovery import copy_from_peers
 from detnewton.storage.archive.repair import Repairer
 from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.routes import PeerRoutes
+from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.store import Store
 
 logger = logging.getLogger(__name__)
@@ -96,6 +97,7 @@ class History:
         `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
         If the disk cannot be written, this returns, so that the other replicas do not wait for this one's member.
         The replica then keeps its `problem`, and counts as not caught up, until `open_log` has finished the copy.
+        Raises `ForeignDiskError` if only an empty data directory can join the peers.
         """
 
         def report_start() -> None:
@@ -107,6 +109,9 @@ class History:
             try:
                 await copy_from_peers(self._archive, report_start, is_forced=force)
                 break
+            except ForeignDiskError as error:
+                self._catch_up_problem = str(error)
+                raise
             except HistoryUnavailableError as error:
                 self._catch_up_problem = str(error)
                 if self._local.disk_problem is not None and not force:

@@ -6,11 +6,15 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from detnewton.errors import InputError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.files import create_directory
 
 DATABASE_NAME = "store.sqlite"
 MEMBER_DIRECTORY_NAME = "etcd"
+
+
+class ForeignDiskError(DetnewtonError):
+    """The data directory has another `cluster_id` than a majority of the replicas."""
 
 
 @contextmanager

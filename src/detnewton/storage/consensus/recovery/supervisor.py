@@ -13,6 +13,7 @@ from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
 from detnewton.storage.consensus.etcd.database import read_cluster_version
 from detnewton.storage.consensus.etcd.member import EtcdMember
@@ -92,7 +93,13 @@ class MemberSupervisor:
         if disk.log is None:  # This member cannot start, so the others need not wait for the repair.
             self.state.update_report(disk=disk)
         if not disk.is_continuous:
-            await self._repair_other_data()
+            try:
+                await self._repair_other_data()
+            except ForeignDiskError as error:  # This member never starts, and the others plan as for an empty disk.
+                logger.error("%s", error)
+                self.state.set_problem(str(error))
+                self.state.update_report(disk=Disk(None))
+                await asyncio.Event().wait()
         start_time = time.monotonic()
         has_been_refused = False
         while True:
