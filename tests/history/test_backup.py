@@ -5,7 +5,6 @@ import pytest
 
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
@@ -130,7 +129,7 @@ async def test_restored_model_keeps_its_origin(deployment, start_replicas, tmp_p
     (replica,) = await start_replicas(1, name="restored")
     published = await replica.log.read_channel(Channel.PUBLISHED)
     assert (await describe_version(replica.log, published)).origin == origin
-    assert describe_published_model(replica.log, "default").is_republished == bool(source_version)
+    assert published.is_operator_choice == bool(source_version)
 
 
 @pytest.mark.usefixtures("deployment")

@@ -2,19 +2,16 @@
 
 import pytest
 
+from detnewton.control.outcomes import RETAINED_RETRAIN_COUNT
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator.queue import RETAINED_RECORD_COUNT
 from tests.history.test_gate_commands import run_retrain, write_hours
 from tests.history.test_restored_outcomes import restore_cluster
-from tests.support.known_issues import check_expectation, expect_known_issue
-
-LOSES_PERMISSION = expect_known_issue("rebuild_record loses allows_older")
-LOSES_REVISION = expect_known_issue("rebuild_record loses request_revision")
+from tests.support.known_issues import check_expectation
 
 
 def expire_records(client):
-    """Finish `RETAINED_RECORD_COUNT` retrains, so that the queue deletes every earlier record."""
-    for index in range(RETAINED_RECORD_COUNT):
+    """Finish `RETAINED_RETRAIN_COUNT` retrains, so that the queue deletes every earlier record."""
+    for index in range(RETAINED_RETRAIN_COUNT):
         client.cancel_retrain(client.submit_retrain(f"absent-{index}"))
 
 
@@ -24,9 +21,9 @@ def expire_records(client):
         (0, None),
         (1, None),
         (2, "expiry"),
-        pytest.param(0, "restore", marks=LOSES_PERMISSION),
-        pytest.param(0, "expiry", marks=LOSES_PERMISSION),
-        pytest.param(1, "expiry", marks=LOSES_REVISION),
+        (0, "restore"),
+        (0, "expiry"),
+        (1, "expiry"),
     ],
 )
 def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):

@@ -4,7 +4,6 @@ Columns, sites and click rates are judged as soon as every split has reported, a
 stage reports all its unfit snapshots together.
 """
 
-import dataclasses
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -20,7 +19,7 @@ from detnewton.optimizer.responses import Response
 from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
+from detnewton.verdicts.baseline import ServedFit, append_traffic
 from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
@@ -42,10 +41,6 @@ from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_
 
 _MEDIAN_CLICK_RATIO = 0.7
 """Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
-_LOST_BASELINE = (
-    "the accepted snapshots of the model in service cannot be read, so the snapshot cannot be judged; "
-    "check the model and run `detnewton model override`"
-)
 
 
 class Judgement(NamedTuple):
@@ -109,7 +104,7 @@ class _Judge:
         review, baseline, settings = self._review, self._baseline, self._settings
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
-        newest = replace(observations[0].summarize_traffic(), version=review.first_version)
+        newest = observations[0].summarize_traffic()
         if peers and peers[0].offset and not checks:  # The snapshots of a first window have confirmed their median.
             newest = replace(newest, offset=peers[0].offset)
         if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
@@ -117,9 +112,7 @@ class _Judge:
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
-        if baseline.is_lost:
-            checks.append(FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=_LOST_BASELINE))
-        comparison = self._add_information(observations[0])
+        comparison = self._comparison
         has_current = self._update.state.current_point is not None
         if has_current and (loss_check := check_loss(comparison, settings.gate_max_loss_increase)):
             if comparison and not checks:
@@ -127,24 +120,19 @@ class _Judge:
             checks.insert(0, loss_check)
         report = build_report(self._update, settings, comparison, checks)
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
-        traffic = [item.retire_sites(absent_sites, review.first_version) for item in traffic]
-        widening = baseline.widening
-        if self._columns.deviation_changes and (checks or not settings.gate):
-            widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
+        traffic = [item.retire_sites(absent_sites) for item in traffic]
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, newest, has_passed=not checks),
+            traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
-            widening=widening,
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
-            legacy_sizes={},
             is_lost=False,
-            served=comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(),
+            served=self._summarize_fit(),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
@@ -189,16 +177,14 @@ class _Judge:
         if self._verdicts:
             raise UnfitSnapshotsError(self._verdicts, is_permanent=False)
 
-    def _add_information(self, newest: Observation) -> LossComparison | None:
-        if self._comparison is None:
-            return None
-        traffic = self._baseline.traffic
-        bounds = traffic[-1].information if traffic else None
-        served_information, served = bounds[0] if bounds else None, self._comparison.served
-        if served.omission and served.omission.has_offset and not (bounds and newest.information):
-            served = replace(served, omission=replace(served.omission, loss_increase=None))
-        return dataclasses.replace(
-            self._comparison, served=served, information=newest.information, served_information=served_information
+    def _summarize_fit(self) -> ServedFit:
+        moments = self._update.state.moments
+        assert moments is not None
+        return replace(
+            self._comparison.summarize_fit() if self._comparison else ServedFit(),
+            keys=self._review.keys,
+            mean_terms=self._update.coefficients * moments.means,
+            mean_offset=moments.offset_mean + math.log(self._settings.negative_sampling_rate),
         )
 
     def _compare_losses(self) -> LossComparison | None:
@@ -222,6 +208,7 @@ class _Judge:
             served=served,
             shared_ages={age for age, key in enumerate(self._review.keys) if key in served_keys},
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
+            input_change=self._review.input_change,
         )
 
     def _add_keys(self, old_keys: list[str], ages: list[int]) -> list[str]:
@@ -363,16 +350,12 @@ class _Judge:
             older_peers = [build_median_traffic([*summaries, observations[0].summarize_traffic()])]
         for age in sorted(observations.keys() - {0}, reverse=True):
             checks = self._list_failed_checks(observations, age, older_peers, traffic)
-            # Release 0.2.0 has judged the click rates of its window, but only the entropy of all snapshots together.
-            is_excused = self._is_in_legacy_window(age) and all(
-                check.measure is not GateMeasure.NORMALIZED_ENTROPY for check in checks
-            )
             if not checks:
                 added = self._remove_closed_sites(observations[age].summarize_traffic(), age)
                 # Only a published model's newest snapshot adds an offset level. This one may have been rejected.
                 offset = next((item.offset for item in traffic if item.key == added.key), None)
-                traffic = append_traffic(traffic, replace(added, offset=offset, version=self._review.first_version))
-            elif not is_excused:
+                traffic = append_traffic(traffic, replace(added, offset=offset))
+            else:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)
         if self._verdicts:
@@ -391,13 +374,12 @@ class _Judge:
         earlier = accepted.get(added.snapshot, newest)
         return added.retire_sites(added.site_shares.keys() - newest.site_shares.keys() - earlier.site_shares.keys())
 
-    def _is_in_legacy_window(self, age: int) -> bool:
-        sizes, totals = self._baseline.legacy_sizes.get(self._review.snapshots[age]), self._totals[age].overall
-        return sizes is not None and all(map(math.isclose, sizes, (totals.row_count, totals.click_weight_sum)))
-
     def _list_failed_checks(
         self, observations: dict[int, Observation], age: int, peers: list[Traffic], traffic: list[Traffic]
     ) -> list[FailedCheck]:
+        if self._baseline.is_lost and observations[age].predicted_rates:
+            losses = self._comparison
+            peers = [observations[age].predict_traffic(losses.served_optimism / losses.entropy if losses else 1.0)]
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])
@@ -418,12 +400,14 @@ class _Judge:
             information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
             offset = self._measure_offset(scores[None], center)
         predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
+        # With a mean in place of a column, the model predicts too few clicks, which would excuse missing ones.
+        has_predictions = state.current_point is not None and not self._review.input_change.absent_columns
         return Observation(
             snapshot=self._review.snapshots[age],
             key=self._review.keys[age],
             totals=self._totals[age],
             sampling_rate=sampling_rate,
-            predicted_rates={} if state.current_point is None else predicted_rates,
+            predicted_rates=predicted_rates if has_predictions else {},
             offset_means={site: item.offset_moments[0] for site, item in scores.items() if item.offset_moments},
             information=information,
             offset=offset,
@@ -433,11 +417,10 @@ class _Judge:
 
     def _measure_offset(self, scores: ScoreSums, score_center: float) -> OffsetFit | None:
         """The candidate stands in for a model in service that has another offset column, or none."""
-        column, comparison, omission = self._settings.offset, self._comparison, self._baseline.served.omission
+        column, comparison = self._settings.offset, self._comparison
         if column is None or comparison is None:
             return None
-        is_added = omission is not None and omission.added_offset_coefficient is not None
-        uses_served_model = comparison.window.current is not None and not is_added
+        uses_served_model = comparison.window.current is not None and not self._review.input_change.adds_offset
         optimism = comparison.optimism + (comparison.served_optimism if uses_served_model else 0.0)
         sampling_rate = self._settings.negative_sampling_rate
         return measure_offset(column, scores, score_center, sampling_rate, optimism, uses_served_model)

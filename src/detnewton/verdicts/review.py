@@ -1,6 +1,5 @@
 """One retrain's state in judging its snapshots: what it asks of the workers, and the sums that have arrived."""
 
-import math
 from collections import defaultdict
 
 import msgspec
@@ -14,7 +13,6 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.optimizer.loss_sums import LossSums, combine_losses
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.snapshot_sums import (
-    AddedOffset,
     ColumnSums,
     ScoreSums,
     SnapshotQuery,
@@ -22,26 +20,22 @@ from detnewton.optimizer.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import Baseline, Omission, WithdrawnSnapshots, decode_baseline
+from detnewton.verdicts.baseline import Baseline
 from detnewton.verdicts.ledger import compute_snapshot_key
+from detnewton.verdicts.served_model import InputChange
 from detnewton.verdicts.units import ColumnScales, DeviationChange
 
 
 class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     """What only the coordinator knows."""
 
+    baseline: Baseline = Baseline()
+    """That of the model in service."""
     configured_sites: list[str] = []
     failed_check: FailedCheck | None = None
     """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
     is_independent: bool = False
     """`snapshots.independent_windows`"""
-    withdrawn_snapshots: WithdrawnSnapshots | None = None
-    """Set if the published checkpoint is that of another model than the one in service."""
-    first_version: int = 0
-    """See `Review`."""
-    served_row_count: int | None = None
-    sampling_rates: dict[str, float] = {}
-    """The next `Baseline.sampling_rates`."""
 
 
 class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -76,13 +70,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     failed_check: FailedCheck | None = None
     is_independent: bool = False
     """For `failed_check` and `is_independent`, see `ReviewContext`."""
-    measures_offset: bool = False
-    """Score the rows even without the gate, since a later retrain that drops the offset cannot measure its worth.
-
-    It is stored because the audit derives each request from it, and earlier releases did not score such rows.
-    """
-    first_version: int = 0
-    """The log's next version when the retrain started. It exceeds that of each earlier model, but not its own."""
+    input_change: InputChange = InputChange()
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -95,15 +83,9 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         """Ask for the newest snapshot, and for the older ones that have no verdict."""
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [0] * self.measures_offset,
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
-
-    def build_added_offset(self, settings: TrainingSettings) -> AddedOffset | msgspec.UnsetType:
-        omission = self.baseline.served.omission
-        if omission is None or omission.added_offset_coefficient is None:
-            return msgspec.UNSET
-        return AddedOffset(omission.added_offset_coefficient, -math.log(settings.negative_sampling_rate))
 
     def _list_ages(self, judged_keys: set[str]) -> list[int]:
         return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
@@ -145,17 +127,14 @@ def start_review(
     settings: TrainingSettings,
     feature_names: list[str],
     encoding: Encoding | None,
-    previous_checkpoint: bytes | None,
     context: ReviewContext,
-    omission: Omission | None = None,
+    input_change: InputChange | None = None,
     snapshot_ages: tuple[int, ...] = (),
 ) -> Review:
-    """`feature_names` are in the optimizer's order. `previous_checkpoint` is that of the model in service."""
-    baseline = decode_baseline(previous_checkpoint)
-    if context.withdrawn_snapshots:
-        baseline = baseline.withdraw_snapshots(context.withdrawn_snapshots)
+    """`feature_names` are in the optimizer's order."""
+    baseline = context.baseline
     if context.is_independent or baseline.label not in (None, settings.label):
-        baseline, omission = Baseline(), None
+        baseline, input_change = Baseline(), None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
@@ -163,7 +142,6 @@ def start_review(
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
 
-    widening = baseline.widening
     return Review(
         baseline=replace(
             baseline,
@@ -172,10 +150,7 @@ def start_review(
             traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
             feature_names=feature_names if settings.window > 1 or baseline.scales else [],
             scales=select_columns(baseline.scales),
-            widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
-            served=replace(baseline.served, omission=omission, row_count=context.served_row_count),
-            sampling_rates=context.sampling_rates,
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
         snapshots=[catalog.snapshot for catalog in catalogs],
@@ -183,6 +158,5 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
-        first_version=context.first_version,
-        measures_offset=settings.offset is not None and not context.is_independent,
+        input_change=input_change or InputChange(),
     )

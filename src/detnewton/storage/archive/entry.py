@@ -19,7 +19,7 @@ from detnewton.storage.archive.migration import migrate_version_1_entry
 ENTRY_FORMAT_VERSION = 5
 """Version 3 has more values than version 2. Version 4 adds partial entries, placeholders, lost blobs and versions."""
 FIRST_FORMAT_WITH_ROOT = 5
-"""From this format on, a root of documents is committed with each entry, and an entry can remove a model."""
+"""From this format on, each entry is committed with a root of documents, and can have a baseline or remove a model."""
 
 
 class Channel(enum.StrEnum):
@@ -112,6 +112,8 @@ class Entry(Document, frozen=True, kw_only=True):
     outcome: Outcome | None
     summary: msgspec.Raw
     model: msgspec.Raw
+    baseline: bytes | None = None
+    """The release gate's inputs while this converged model is in service. A republish copies it."""
 
     def get_state(self, model_name: str) -> ModelState:
         return self.models[model_name] if self.is_partial else self.models.get(model_name, ModelState())
@@ -262,6 +264,7 @@ def build_round_entry(
             outcome=commit.outcome,
             summary=msgspec.Raw(msgspec.json.encode(commit.summary)),
             model=msgspec.Raw(msgspec.json.encode(commit.model)),
+            baseline=commit.baseline,
         ),
         parent,
     )
@@ -301,6 +304,7 @@ def build_republish_entry(
             outcome=None,
             summary=msgspec.Raw(b"null"),
             model=msgspec.Raw(msgspec.json.encode(replace(source.decode_model(), version=version))),
+            baseline=source.baseline,
         ),
         parent,
     )
@@ -326,6 +330,7 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
         outcome=None,
         summary=msgspec.Raw(b"null"),
         model=msgspec.Raw(msgspec.json.encode(replace(template.decode_model(), version=version, converged=False))),
+        baseline=None,
     )
 
 
