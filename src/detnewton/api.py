@@ -155,6 +155,8 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     slowest_worker: SlowestWorker | None = None
     logical_time: int | None = None
     """Of the snapshot: Unix seconds or a counter. None if nothing orders it, or once the record has expired."""
+    files_digest: str | None = None
+    """Equal for attempts on the same files. None until they are listed, or once the record has expired."""
 
 
 class RetrainList(msgspec.Struct, frozen=True):
@@ -194,6 +196,10 @@ class VersionList(msgspec.Struct, frozen=True):
 
 class VersionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: Annotated[int, Meta(ge=1, le=MAX_VERSION)]
+
+
+class ModelDeleted(msgspec.Struct, frozen=True):
+    model: str
 
 
 class PreloadRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

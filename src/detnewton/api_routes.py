@@ -12,6 +12,7 @@ from detnewton.api import (
     ClusterStatus,
     ForgetRequest,
     Health,
+    ModelDeleted,
     PreloadRequest,
     RetrainCreated,
     RetrainList,
@@ -55,6 +56,10 @@ class ScheduleQuery(msgspec.Struct, frozen=True):
 
 class ModelWriteQuery(WriteQuery, frozen=True, forbid_unknown_fields=True):
     model: ModelName = DEFAULT_MODEL
+
+
+class ModelDeletionQuery(WriteQuery, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    model: ModelName
 
 
 class VersionQuery(msgspec.Struct, frozen=True):
@@ -127,6 +132,8 @@ ROUTES = (
           "Publish a candidate's coefficients as a higher version", Model, VersionRequest, WriteQuery),
     Route("reset_watermark", "POST", "/v1/models/reset-watermark", Access.OPERATOR,
           "Let every snapshot that is newer than the published one publish", Model, query_type=ModelWriteQuery),
+    Route("delete_model", "DELETE", "/v1/models", Access.OPERATOR,
+          "Delete a model's channels, retrains and schedule", ModelDeleted, query_type=ModelDeletionQuery),
     Route("get_model", "GET", "/v1/models/{version}", Access.READER,
           "Get one version's model", Model, query_type=NumberedModelQuery),
     Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,

@@ -116,10 +116,14 @@ class Client:
         """Let every snapshot that is newer than the one in service publish again, and return the model in service."""
         return self._pool.write("POST", "/v1/models/reset-watermark", query=self._model_field).decode(Model)
 
+    def delete_model(self, name: str) -> None:
+        """Take the model `name` out of service, and forget its retrains and schedule. Its versions stay readable."""
+        self._pool.write("DELETE", "/v1/models", query={"model": name})
+
     def submit_retrain(self, snapshot: str, **settings: object) -> str:
         """Submit a retrain and return its id. `settings` are fields of `detnewton.api.RetrainRequest`.
 
-        Omitted settings come from the deployment's configuration. The same data and settings name the same retrain.
+        Omitted settings come from the deployment's configuration. Equal requests name the same retrain.
         """
         body = {"snapshot": snapshot, **self._model_field, **settings}
         return self._pool.write("POST", "/v1/retrains", body).decode(api.RetrainCreated).id

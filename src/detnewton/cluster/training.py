@@ -35,6 +35,7 @@ class TrainingResult:
     """None unless the model has converged and rows were held out."""
     violations: Sequence[str] = ()
     """The checks of the release gate that the model or its newest snapshot has failed."""
+    files_digest: str | None = None
 
 
 def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
@@ -48,7 +49,7 @@ def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
         overall = status.gate.overall
         held_out = Evaluation.from_metrics(overall.candidate, overall.row_count, overall.click_rate)
     violations = status.gate.violations if status.gate and status.state is RetrainState.REJECTED else []
-    return TrainingResult(client.get_model(status.version), status.reason, held_out, violations)
+    return TrainingResult(client.get_model(status.version), status.reason, held_out, violations, status.files_digest)
 
 
 @dataclass(frozen=True)

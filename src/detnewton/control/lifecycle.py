@@ -2,10 +2,8 @@
 
 from msgspec.structs import replace
 
-from detnewton.api import ErrorCode
 from detnewton.control.commands import DeleteModel, RestoreCluster
 from detnewton.control.draft import StateDraft
-from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
 
 REVISIONS_PER_SECOND = 1000
@@ -15,7 +13,7 @@ REVISIONS_PER_SECOND = 1000
 def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     state = draft.state
     if (model := state.models.get(command.model)) is None:
-        raise ApiError(ErrorCode.NOT_FOUND, f"model {command.model!r} does not exist")
+        return
     retrains = {key: retrain for key, retrain in state.retrains.items() if retrain.request.model != command.model}
     revisions = [retrain.request_revision for key, retrain in state.retrains.items() if key not in retrains]
     change_revision = max(model.service_revision, model.schedule.override_revision, *revisions)

@@ -8,7 +8,7 @@ from detnewton.cli.options import add_action, add_json_option, parse_positive_in
 from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
 from detnewton.cli.progress import describe_model, describe_replacement
 from detnewton.client import Client
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.export.formats import ExportFormat, export_model
 from detnewton.model import Model
 
@@ -43,9 +43,12 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     summary = "Let every snapshot that is newer than the one in service publish again"
     reset = add_action(actions, "reset-watermark", summary, reset_watermark)
 
+    deletion = add_action(actions, "delete", "Take a model out of service, with its retrains", delete_model)
+    deletion.add_argument("name", metavar="NAME")
+
     for action in (get, listing, export, reset):
         add_model_option(action)
-    for action in (get, listing, export, revert, override, promote, reset):
+    for action in (get, listing, export, revert, override, promote, reset, deletion):
         add_connection_options(action)
     for action in (get, listing, revert, override, promote, reset):
         add_json_option(action)
@@ -110,6 +113,14 @@ def revert_model(arguments: argparse.Namespace) -> None:
 def reset_watermark(arguments: argparse.Namespace) -> None:
     model = create_client(arguments, arguments.model).reset_watermark()
     print_result(model, f"any snapshot that is newer than {model.snapshot!r} can publish", as_json=arguments.json)
+
+
+def delete_model(arguments: argparse.Namespace) -> None:
+    client = create_client(arguments)
+    if (models := client.get_status().models) and arguments.name not in (model.name for model in models):
+        raise InputError(f"model {arguments.name!r} does not exist")
+    client.delete_model(arguments.name)
+    print_progress(f"deleted model {arguments.name!r}")
 
 
 def override_gate(arguments: argparse.Namespace) -> None:

@@ -83,6 +83,7 @@ def describe_retrain(
         replaced_by=replaced_by,
         follow_up_id=retrain.id if attempt.is_follow_up else None,
         slowest_worker=_find_slowest_worker(attempt.rounds),
+        files_digest=attempt.files.digest if attempt.files else None,
         logical_time=request.snapshot.time.value if request.snapshot.time else None,
     )
 

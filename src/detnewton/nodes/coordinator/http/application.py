@@ -55,6 +55,7 @@ _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
     models.promote_candidate,
     models.reset_watermark,
+    models.delete_model,
     retrains.create_retrain,
     retrains.cancel_retrain,
     retrains.override_gate,

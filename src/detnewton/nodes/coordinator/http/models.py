@@ -2,9 +2,9 @@
 
 from aiohttp import web
 
-from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, VersionList
+from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, ModelDeleted, VersionList
 from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
-from detnewton.control.commands import ResetWatermark
+from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
@@ -96,3 +96,9 @@ async def reset_watermark(call: Call, term: LeaderTerm) -> web.Response:
     published = await term.log.read_channel(Channel.PUBLISHED, call.query.model)
     assert published is not None
     return create_model_response(published)
+
+
+async def delete_model(call: Call, term: LeaderTerm) -> web.Response:
+    async with term.lock_writes():
+        await term.save_deletion(DeleteModel(call.query.model, revision=call.query.revision))
+    return create_json_response(ModelDeleted(call.query.model))

@@ -1,0 +1,87 @@
+"""Every short command sequence keeps the invariants, and the search finds a defect in each rule."""
+
+import inspect
+
+import pytest
+
+from detnewton.control import admission, attempts, lifecycle, planning, publication, requests, schedule, transitions
+from tests.control.search import SCENARIOS, search_scenario
+from tests.control.world import InvariantError
+
+# The function, its source text and the replacement, the scenario, and the invariant that must fail.
+DEFECTS = {
+    "older snapshots are admitted": (
+        admission.describe_order_conflict, "snapshot == other or", "True or", "order", "order",
+    ),
+    "earlier requests outlast later ones": (
+        admission.describe_later_request, "publication is None or", "True or", "order", "later request",
+    ),
+    "a repetition trains again": (
+        attempts.is_settled, "attempt.files is None or", "True or", "order", "identity",
+    ),
+    "an attempt keeps replaced files": (
+        attempts.apply_listing, "attempt.files.digest == listing.digest", "True", "follow-ups", "files",
+    ),
+    "a decision leaves the watermark": (
+        publication._record_decision, "watermarks=model.newest_times,", "", "reverts", "watermark",
+    ),
+    "a promotion leaves the watermark": (
+        publication._record_decision, "watermarks=model.newest_times,", "", "overrides", "watermark",
+    ),
+    "a rollback leaves the watermark": (
+        publication.publish_attempt, "if is_rollback:", "if False:", "reverts", "watermark",
+    ),
+    "a permission outlasts a decision": (
+        publication.end_refused_retrains, "allows_older=False, ", "", "restores", "watermark",
+    ),
+    "a delayed request is accepted": (
+        admission.check_revision, "sorted(changes, reverse=True)", "()", "reverts", "watermark",
+    ),
+    "a delayed revert is accepted": (
+        publication._check_revision, "model.service_revision", "0", "reverts", "decision",
+    ),
+    "a cancellation is forgotten": (
+        requests.build_retrain, "previous.cancelled_revision", "0", "cancellations", "cancellation",
+    ),
+    "labels are not compared": (
+        admission.describe_label_change, "label == expected_label", "True", "labels", "label",
+    ),
+    "coverage may fall": (
+        attempts.decide_outcome, "coverage < served.coverage", "False", "follow-ups", "coverage",
+    ),
+    "an attempt outlasts its baseline": (
+        publication.choose_version, "and has_started", "and False", "schedules", "gate",
+    ),
+    "a due time is not recorded": (
+        schedule.fire_schedule, "command.due_time is not None", "False", "schedules", "schedule",
+    ),
+    "a pause ends no retrain": (
+        planning.plan_commands, ", paused_names)", ", ())", "schedules", "schedule",
+    ),
+    "a queued retrain is not started": (
+        planning._plan_running_attempts, "if item.is_r", "if not item.result and item.is_r", "reverts", "progress",
+    ),
+    "a replaced attempt can report": (
+        transitions.apply_command, "isinstance(command, AttemptCommand)", "False", "order", "failover",
+    ),
+    "a restore accepts earlier writes": (
+        lifecycle.restore_cluster, ", minimum_revision=revision", "", "restores", "restore",
+    ),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_every_short_sequence_keeps_the_invariants(scenario):
+    assert search_scenario(scenario) > 1000
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_search_finds_a_planted_defect(defect, monkeypatch):
+    function, original, replacement, scenario, invariant = DEFECTS[defect]
+    source, namespace = inspect.getsource(function), dict(function.__globals__)
+    assert source.count(original) == 1
+    exec(source.replace(original, replacement), namespace)
+    monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
+    with pytest.raises(InvariantError) as raised:
+        search_scenario(scenario)
+    assert raised.value.args[0] == invariant
