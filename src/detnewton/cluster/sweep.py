@@ -60,7 +60,7 @@ def train_candidates(
 ) -> Iterator[TrainingResult]:
     """Start each candidate from the last one that converged. `run_retrain` takes the fields of a request.
 
-    Raise `DetnewtonError` if the snapshot changes between two candidates.
+    Raise `DetnewtonError` after the last candidate if the snapshot has changed since the first.
     """
     files_digests = set()
     for penalties in grid:
@@ -68,13 +68,13 @@ def train_candidates(
         fields = {**penalties._asdict(), "minimum_coverage": 1.0, "initial_model": initial_model}
         result = run_retrain(**fields)
         files_digests.add(result.files_digest)
-        if len(files_digests) > 1:
-            raise DetnewtonError("the snapshot's data has changed since the first candidate: repeat the sweep")
         if result.model.converged:
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")
             initial_model = result.model
         yield result
+    if len(files_digests) > 1:
+        raise DetnewtonError("the snapshot's data has changed since the first candidate: repeat the sweep")
 
 
 def summarize_candidate(result: TrainingResult) -> Candidate:

@@ -1,0 +1,53 @@
+"""Several running retrains, priorities, a hundred due models, and deleting a model."""
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.control import commands
+from detnewton.control.documents import encode_changes
+from detnewton.control.planning import DueListing
+from detnewton.control.schedule import find_due_retrain
+from tests.control.world import CONFIG, World
+
+
+def list_running_models(world):
+    return sorted(retrain.request.model for retrain in world.state.list_running())
+
+
+def test_hundred_models_that_are_due_at_once_all_publish():
+    world, names = World(max_running_count=8), ["default", *(f"model-{index}" for index in range(99))]
+    world.file_versions = {"1970-01-01T01": 0}
+    for name in names:
+        world.apply(commands.SetSchedule(name, ScheduleSettings(enabled=True, snapshot_pattern="%Y-%m-%dT%H")))
+    requests = {name: find_due_retrain(world.state, CONFIG, name, None, world.now).request for name in names}
+    files = world.list_files("1970-01-01T01")
+    world.apply(due_listings={name: DueListing(request.compute_id(), files) for name, request in requests.items()})
+
+    assert len(list_running_models(world)) == 8 and "default" in list_running_models(world)
+    before = world.state
+    while world.finish():
+        assert len(encode_changes(before, before := world.state)) <= 4
+    assert all(world.state.models[name].publication for name in names)
+    assert not world.submit("hour-1", model="extra") and "limit of 100 models" in world.refusal
+
+
+def test_any_model_with_a_higher_priority_preempts_the_lowest():
+    world = World(max_running_count=2)
+    for name, priority in ("low", 0), ("middle", 2), ("high", 5):
+        world.send(commands.SubmitRetrain(replace(world.build_request("hour-1", name), priority=priority), ""))
+
+    assert list_running_models(world) == ["high", "middle"]
+    world.finish()
+    assert list_running_models(world) == ["high", "low"]
+
+
+def test_delayed_writes_neither_revive_a_deleted_model_nor_delete_its_successor():
+    world = World()
+    world.submit("hour-2", model="mistake")
+    assert world.send(commands.DeleteModel("mistake"))
+    assert not world.state.models and not world.state.retrains
+
+    assert not world.deliver(0)
+    assert world.submit("hour-1", model="mistake")
+    assert not world.deliver(1)
+    assert list_running_models(world) == ["mistake"]
