@@ -1,4 +1,4 @@
-"""A leader in the test's process that runs no retrain, so that the test saves their rounds."""
+"""A leader in the test's process. An idle one runs no retrain, so that the test saves their rounds."""
 
 import asyncio
 from contextlib import asynccontextmanager
@@ -6,13 +6,27 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.control.commands import SubmitRetrain
+from detnewton.control.order import resolve_snapshot
+from detnewton.control.schedule import get_priority
+from detnewton.control.state import TrainingRequest
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.leader import Leader
-from detnewton.nodes.coordinator.records import RetrainInput
-from tests.coordinator.test_follow_up import run_leader
-from tests.coordinator.test_queue import PUBLISHED
+from detnewton.nodes.coordinator.process import open_replica
 from tests.history.replicas import build_commit
+from tests.support.waiting import wait_until_async
+
+
+@asynccontextmanager
+async def run_leader(config):
+    """Run the replica in this process, and yield its term."""
+    async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
+        await replica.history.catch_up(force=False)
+        task = tasks.create_task(replica.run())
+        yield await wait_until_async(lambda: replica.leader.term)
+        task.cancel()
 
 
 @asynccontextmanager
@@ -22,16 +36,27 @@ async def run_idle_leader(config):
             yield term
 
 
-async def submit_snapshot(term, deployment, snapshot, allows_older=False, revision=None, **settings):
-    spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(**settings))
-    revision = term.queue.control.revision if revision is None else revision
-    retrain = RetrainInput(spec=spec, allows_older=allows_older, revision=revision)
-    return await operations.submit_retrain(term, deployment.config.snapshots, retrain)
+def build_request(state, name, model=DEFAULT_MODEL, publish=True, **settings):
+    snapshot, pattern = resolve_snapshot(state.get_model(model), name)
+    fields = {"model": model, "publish": publish, "pattern": pattern, "priority": get_priority(model, publish)}
+    return TrainingRequest(snapshot=snapshot, settings=TrainingSettings(**settings), **fields)
 
 
-async def publish_active_retrain(term, state=PUBLISHED.state, **fields):
-    record = term.queue.get_active()
-    commit = build_commit(await term.read_head_version() + 1, state=state, retrain_id=record.id)
-    async with term.lock_queue():
-        await term.save_commit(replace(commit, model=replace(commit.model, snapshot=record.snapshot, **fields)), 0.0)
-    return await term.read_head_version()
+async def submit_snapshot(term, _deployment, snapshot, allows_older=False, revision=None, **fields):
+    revision = term.state.revision if revision is None else revision
+    command = SubmitRetrain(build_request(term.state, snapshot, **fields), "", allows_older, revision=revision)
+    return await operations.submit_retrain(term, command)
+
+
+def list_running_ids(term):
+    return [retrain.id for retrain in term.state.list_running()]
+
+
+async def publish_active_retrain(term, state=RetrainState.PUBLISHED, **fields):
+    """Save the last round of the running retrain, and return its version. `fields` are those of its model."""
+    async with term.lock_writes():
+        [retrain], version = term.state.list_running(), await term.log.get_next_version()
+        commit = build_commit(version, state=state, retrain_id=retrain.id)
+        model = replace(commit.model, snapshot=retrain.request.snapshot.name, **fields)
+        await term.save_commit(retrain, replace(commit, model=model), 0.0)
+    return version
