@@ -7,7 +7,7 @@ published model at revision 1.
 
 **Fix.** A replica is not ready while its log has a published model that the stored queue lacks.
 
-**Test.** `test_replica_gives_no_revision_that_the_first_reconciliation_would_outdate` in `tests/coordinator/test_reconciliation.py`.
+**Test.** `test_replica_gives_no_revision_that_the_first_term_would_outdate` in `tests/coordinator/test_restored_state.py`.
 
 **Cost.** After a restore, readiness waits for the first election. After a forced recovery the queue has the model, so a write at that moment can
 still get a 409, and succeeds when it is repeated.

@@ -12,3 +12,5 @@ an ordinary publication. The publishing transaction checks the order again.
 **Test.** `tests/coordinator/test_reconciliation.py::test_recovered_queue_does_not_replace_a_later_publication`.
 
 **Cost.** The store's format becomes 4, for the new fields of a retrain's and a model's record. Time was not measured.
+
+**Replaced.** The queue is now stored under the head of the log. [The importer](state-importer.md) names the successor of the test.

@@ -31,6 +31,7 @@ The control state machine has no such branch, so four stored formats had to be c
   snapshot. `write_decisions.py` wrote new ones with each of the four released commits.
 - The estimate was 350 lines. It has about 790, of which 260 declare and read the old formats.
 - The first version took a sampling rate from the configured settings when a record had none. Rereading the code found it.
+  It also lost the label of a model that had only candidates in a backup, which then became the other models' feature. Porting the old restore test found that.
 - The first limit was 1,000 publications for each model. With 400 coefficients, one model took 0.97 to 0.99 s, and 8 models 11 to 16 s (three runs each, on busy cores).
   100 models with 50 publications each took 35 s (one run). These histories had one round for each retrain, which is the worst case, because each step back then
   resolves a partial entry. The limit is now 10,000 for all models together; it was not timed again.
@@ -48,6 +49,7 @@ also run once on each release and then upgraded. The revert held, and the resume
 | `coordinator/test_legacy_reserved_columns.py`, the four tests of repetitions | The same names in `test_reserved_columns.py`, on archives of release 0.3.0 |
 | Its three tests of corrections and of the error message | `test_every_correction_of_a_reverted_snapshot_needs_allow_older` |
 | `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` | That test, and `test_repeated_request_does_not_undo_the_revert` |
+| `test_recovered_queue_does_not_replace_a_later_publication` | `test_store_that_is_behind_the_archive_repeats_nothing`. A current queue is stored under the log's head, and cannot lag it |
 | `test_added_field_changes_the_id_only_when_it_is_set` | `test_id_of_a_request_is_stable_across_releases` |
 
 **Open.** A revert, after the upgrade, to a model of release 0.2.0 or earlier records the sampling rate 1 for its snapshot, because that model does not state its rate.

@@ -228,6 +228,13 @@ async def test_revert_keeps_the_imported_rate(cluster):
     check_expectation(sampling.rate == 0.3, sampling)
 
 
+async def test_label_of_a_model_with_only_a_candidate_is_taken_from_the_log(cluster):
+    commit = build_commit(1, state=RetrainState.CANDIDATE)
+    commit = replace(commit, model=replace(commit.model, label="sale"))
+    await cluster.log.append_commit(commit, FENCE, model_name="sales", is_candidate=True)
+    assert (await cluster.import_state()).get_model("sales").label == "sale"
+
+
 async def test_verdicts_workers_and_due_times_are_imported(cluster):
     verdicts = {"hour-4": ["key", "clicks are missing", True, ""]}
     await cluster.put_queue(models={"default": {"verdicts": verdicts}}, schedule={"fired_due_times": [1.0, 2.0]})

@@ -8,6 +8,7 @@ import msgspec
 
 from detnewton.control.state import Sampling
 from detnewton.formats.codec import decode_value
+from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
@@ -60,7 +61,7 @@ class _CheckpointNode(msgspec.Struct, frozen=True):
 
 async def read_history(log: VersionLog, model_name: str) -> PublicationHistory:
     if (served := log.get_channel(Channel.PUBLISHED, model_name)) is None:
-        return PublicationHistory([], False, None, {}, {})
+        return PublicationHistory([], False, await _read_unpublished_label(log, model_name), {}, {})
     publications, is_damaged = [await _describe_publication(log, served)], False
     max_count = MAX_PUBLICATION_COUNT // len((log.get_channel(Channel.HEAD) or served).models)
     try:
@@ -87,6 +88,16 @@ async def read_history(log: VersionLog, model_name: str) -> PublicationHistory:
         baseline_samplings={name: Sampling(rate, sampling.columns) for name, rate in rates.items()},
         window_samplings=dict.fromkeys([*model.older_snapshots, model.snapshot], sampling),
     )
+
+
+async def _read_unpublished_label(log: VersionLog, model_name: str) -> str | None:
+    """Return the label of the model's newest round, which the other models must not take for a feature."""
+    with suppress(HistoryUnavailableError):
+        head = log.get_channel(Channel.HEAD)
+        entry = await log.read_version(head.get_state(model_name).get_newest_version()) if head else None
+        if entry and not (entry.outcome and entry.outcome.state is RetrainState.FAILED):
+            return entry.decode_model().label
+    return None
 
 
 async def _describe_publication(log: VersionLog, entry: Entry) -> LoggedPublication:
