@@ -29,7 +29,7 @@ The control state machine has no such branch, so four stored formats had to be c
 
 - The archives `release_0_4` were written by 1497da8, before the release. In no archive did a revert stay in service or a retrain wait for its
   snapshot. `write_decisions.py` wrote new ones with each of the four released commits.
-- The estimate was 350 lines. It has about 790, of which 260 declare and read the old formats.
+- The estimate was 350 lines. It has about 800, of which 260 declare and read the old formats.
 - The first version took a sampling rate from the configured settings when a record had none. Rereading the code found it.
   It also lost the label of a model that had only candidates in a backup, which then became the other models' feature. Porting the old restore test found that.
 - The first limit was 1,000 publications for each model. With 400 coefficients, one model took 0.97 to 0.99 s, and 8 models 11 to 16 s (three runs each, on busy cores).
