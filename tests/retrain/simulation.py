@@ -14,7 +14,16 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Fingerprint, Finish, Measure, Reply
+from detnewton.retrain.instructions import (
+    Allocate,
+    Broadcast,
+    CloseRound,
+    Fingerprint,
+    Finish,
+    Measure,
+    Reply,
+    SaveRegistrations,
+)
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Rejection, Submission, WorkerMessage
 from detnewton.retrain.replay import verify_record
@@ -182,6 +191,7 @@ class Simulation:
         self._part_numbers = itertools.count(0, 10**6)
         self.timing = timing or TimingSettings()
         self.blobs = {}
+        self.registrations = {}
         self.published = None
         """The commit that holds the published model and its checkpoint."""
         self.version = 0
@@ -329,6 +339,7 @@ class Simulation:
             spec=self._spec,
             window=Window(catalogs=self._catalogs, feature_names=list(names) if self._is_listed else None),
             epoch=self._epoch,
+            registrations=dict(self.registrations),
             age_seconds=self.now,
             published_model=self.published and self.published.model,
             initial_model=self._initial_model,
@@ -429,6 +440,8 @@ class Simulation:
                 window = dict(zip(self._snapshots, self._window, strict=True))
                 results = {(name, file): compute_fingerprint(file, window[name][file.path]) for name, file in files}
                 self._machine.set_file_fingerprints({key: (value, "", False) for key, value in results.items()})
+            case SaveRegistrations(registrations):
+                self.registrations.update((item.snapshot, item) for item in registrations)
             case CloseRound():
                 self._save_commit()
             case Finish(outcome):

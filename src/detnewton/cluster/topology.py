@@ -1,9 +1,6 @@
 """Which nodes a local cluster has, and the deployment configuration that describes them."""
 
 import contextlib
-import hashlib
-import os
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import get_type_hints
@@ -22,6 +19,7 @@ from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import TimingSettings, TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
@@ -103,13 +101,6 @@ class Topology:
             for shard_index, (shard, size) in enumerate(new_sizes.items(), len(known_sizes))
             for copy_index, suffix in enumerate(suffixes)
         ]
-
-
-def derive_worker_name(shard: str) -> str:
-    """Return a valid credential name that is the same in every run."""
-    if re.fullmatch(r"\w[\w.=-]{0,99}", shard, re.ASCII):
-        return shard
-    return f"shard@{hashlib.sha256(os.fsencode(shard)).hexdigest()[:16]}"
 
 
 def derive_pool_name(site: str) -> str:

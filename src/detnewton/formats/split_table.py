@@ -14,7 +14,7 @@ class ShardRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_listed: bool
     """The leader listed its files. Otherwise the workers' inventories supply them."""
     lister: str = ""
-    """The worker whose inventory, with the snapshot's marker, completed the list of its files."""
+    """The worker that registered its files, if any."""
     packed_shards: tuple[str, ...] = ()
     """Further shards of one file each, which its only split packs. `size` includes theirs."""
 

@@ -7,19 +7,18 @@ from msgspec.structs import replace
 from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import combine_fingerprints
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.scheduler.comparison import ShardVerdict, SnapshotComparison
+from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.messages import FingerprintReport, SnapshotFingerprints
-from detnewton.scheduler.readers import list_shard_names
+from detnewton.scheduler.shard_verdict import RootHash
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
 MAX_ROOT_BYTE_COUNT = 32 * 2**30
 """The leader hashes at most this much for one retrain. Cached fingerprints count, or a failover could fail it."""
 _LIMIT_TEXT = f"{MAX_ROOT_BYTE_COUNT // 2**30} GiB"
-_GROWTH_TIMEOUT_SECONDS = 15.0
-"""A shard is no longer growing once its size has been constant for this long, which spans two listings by a worker."""
 
 
 class CopyCheck:
@@ -36,7 +35,8 @@ class CopyCheck:
         self.pending_workers: set[Worker] = set()
         """The connected workers that have a copy which is neither verified nor rejected."""
         self.has_new_verdicts = False
-        """Until the caller clears it."""
+        self.new_registrations: list[SnapshotRegistration] = []
+        """The caller clears `has_new_verdicts` and `new_registrations`."""
         self._known_reports = known_reports
         self._workers = workers
         self._timing = timing
@@ -44,10 +44,8 @@ class CopyCheck:
         self._has_unlisted_shards = any(not s.files for item in comparisons for s in item.catalog.shards)
         self._changed_workers: set[Worker] = set()
         self._pending_times: dict[Worker, float] = {}
-        self._growth_times: dict[tuple[int, str], float] = {}
-        """By age and shard: when it last grew on a disk without the marker."""
         self._has_awaited_files = False
-        self._unreported_workers: set[Worker] = set()
+        self._may_lack_files = False
         self._root_files: dict[tuple[int, FileEntry], None] = {}
         """With their ages: those that the leader must hash, or has hashed."""
         self._requested_files: set[tuple[int, FileEntry]] = set()
@@ -55,10 +53,9 @@ class CopyCheck:
 
     def add_inventory(self, worker: Worker) -> list[str]:
         """Return the snapshots that it has found in the root's path, but whose files are not those of the root."""
-        snapshots, repeated_listings = [], worker.inventory.repeated_listings if worker.inventory else {}
+        snapshots, repeated_snapshots = [], worker.inventory.repeated_snapshots if worker.inventory else []
         for comparison, holding in zip(self.comparisons, worker.holdings, strict=True):
-            comparison.set_holding(worker, holding)
-            comparison.set_repetition(worker, repeated_listings.get(comparison.catalog.snapshot))
+            comparison.set_holding(worker, holding, comparison.catalog.snapshot in repeated_snapshots)
             if holding.is_root_path and worker in comparison.holdings:
                 snapshots.append(comparison.catalog.snapshot)
         known, names = self._known_reports.get(worker.name, {}), [item.catalog.snapshot for item in self.comparisons]
@@ -93,9 +90,6 @@ class CopyCheck:
 
     def update_verdicts(self, now: float) -> list[Worker]:
         """Return the workers whose holdings may have changed."""
-        for age, comparison in enumerate(self.comparisons):
-            while comparison.grown_shards:
-                self._growth_times[age, comparison.grown_shards.pop()] = now
         changes = [workers for item in self.comparisons if (workers := item.update_verdicts()) is not None]
         if changes:
             self._summarize_verdicts(now)
@@ -104,13 +98,6 @@ class CopyCheck:
         for worker in changed_workers:
             self._restrict_worker(worker)
         return changed_workers
-
-    def expire_growing_shards(self, now: float, has_shortage: bool) -> None:
-        """Let them contradict the table once they have stopped growing, or at once if the coverage `has_shortage`."""
-        for key, growth_time in list(self._growth_times.items()):
-            if has_shortage or now >= growth_time + _GROWTH_TIMEOUT_SECONDS:
-                del self._growth_times[key]
-                self.has_new_verdicts = True
 
     def take_requested_files(self, now: float) -> list[tuple[str, FileEntry]]:
         """Return the root's files that the leader should hash from now on, with their snapshots.
@@ -131,12 +118,12 @@ class CopyCheck:
                     f"each snapshot of the window (first: {self.comparisons[next(iter(items))[0]].catalog.snapshot!r})"
                 )
             for age, file in self._root_files.keys() - items - self._requested_files:
-                self.comparisons[age].set_root_fingerprint(file, "", f"above {_LIMIT_TEXT}, that needs a manifest")
+                self.comparisons[age].set_root_hash(file, RootHash(error=f"above {_LIMIT_TEXT}, that needs a manifest"))
         self._has_new_root_files = False
         added = [item for item in items if item not in self._requested_files]
         self._requested_files.update(added)
         pairs = ((self.comparisons[age], file) for age, file in added)
-        return [(item.catalog.snapshot, file) for item, file in pairs if file not in item.root_fingerprints]
+        return [(item.catalog.snapshot, file) for item, file in pairs if file not in item.root_hashes]
 
     def is_plan_delayed(self, now: float) -> bool:
         """A plan waits briefly for every verdict, and up to the straggler timeout for a file's first verified copy."""
@@ -154,60 +141,45 @@ class CopyCheck:
                 return True
         return False
 
-    def list_awaited_workers(self, now: float) -> set[Worker]:
-        """Return the connected workers that may yet contradict copies whose only authority is their agreement.
+    def list_awaited_names(self, now: float) -> set[str]:
+        """Return the names of the workers without whose listing no round closes.
 
-        A slow listing is awaited as long as a slow reader, but not past the deadline: a yield reconnects workers.
+        Those of a pool may have other copies that match a manifest without hashes. They are not awaited past the
+        deadline, because a yield reconnects workers.
         """
-        if not self._has_unlisted_shards:
-            return self._unreported_workers
-        timing = self._timing
-        slow_workers = self._list_unlisted_workers(now, timing.straggler_timeout_seconds if now < self._deadline else 0)
-        return self._unreported_workers.union(
-            self._list_unlisted_workers(now, timing.minor_timeout_seconds), filter(self._may_contradict, slow_workers)
-        )
+        registries = (comparison.registry for comparison in self.comparisons)
+        names = {item.registrations[shard].worker for item in registries for shard in item.awaited_shards}
+        if self._may_lack_files and now < self._deadline:
+            workers = self._list_unlisted_workers(now, self._timing.straggler_timeout_seconds)
+            names.update(worker.name for worker in workers if worker.shard is None)
+        return names
 
     def compute_expected_digest(self, worker: Worker, age: int, split: Split) -> int:
         """Return `Task.fingerprint_digest`. No copy matches it while an authority is unknown."""
         comparison = self.comparisons[age]
-        return (
-            0 if worker in comparison.root_readers else combine_fingerprints(map(comparison.get_authority, split.files))
-        )
+        if worker in comparison.root_readers:
+            return 0
+        return combine_fingerprints(map(comparison.get_expected_fingerprint, split.files))
 
     def contradicts_table(self, table: SplitTable) -> bool:
         if any(map(SnapshotComparison.has_other_byte_counts, self.comparisons, table.tables)):
             return True
         return self._has_unlisted_shards and any(
-            comparison.contradicts_table(table.tables[age], {key[1] for key in self._growth_times if key[0] == age})
-            for age, comparison in enumerate(self.comparisons)
+            map(SnapshotComparison.contradicts_table, self.comparisons, table.tables)
         )
 
-    def check_row_counts(self, table: SplitTable) -> None:
-        for comparison, item in zip(self.comparisons, table.tables, strict=True):
-            comparison.is_planned = True
-            comparison.check_row_counts(item)
-
-    def find_split_errors(self, table: SplitTable) -> dict[int, str]:
-        """Return the causes for the splits whose copies contradict each other."""
-        return {
-            table.offsets[age] + index: cause
-            for age, verdict in self._iterate_verdicts()
-            for path, cause in verdict.errors.items()
-            for index in table.tables[age].file_splits.get(path, ())
-        }
-
-    def _iterate_verdicts(self) -> Iterator[tuple[int, ShardVerdict]]:
-        return ((age, verdict) for age, item in enumerate(self.comparisons) for verdict in item.verdicts.values())
-
     def _summarize_verdicts(self, now: float) -> None:
-        self.pending_workers, self._unreported_workers, awaited_files = set(), set(), []
+        self.pending_workers, self._may_lack_files, awaited_files = set(), False, []
         root_files, self.has_new_verdicts = self._root_files, True
         self._root_files = {}
-        for age, verdict in self._iterate_verdicts():
-            self.pending_workers |= verdict.pending_workers
-            self._unreported_workers |= verdict.unreported_workers
-            awaited_files += [(age, file) for file in verdict.awaited_files]
-            self._root_files.update(((age, file), None) for file in verdict.root_files)
+        for age, comparison in enumerate(self.comparisons):
+            if registration := comparison.registry.take_update():
+                self.new_registrations.append(registration)
+            for verdict in comparison.verdicts.values():
+                self.pending_workers |= verdict.pending_workers
+                self._may_lack_files |= verdict.may_lack_files
+                awaited_files += [(age, file) for file in verdict.awaited_files]
+                self._root_files.update(((age, file), None) for file in verdict.root_files)
         self._has_new_root_files |= self._root_files != root_files
         self._has_awaited_files = any(self._iterate_files_without_root_reader(awaited_files))
         self._pending_times = {worker: self._pending_times.get(worker, now) for worker in self.pending_workers}
@@ -223,14 +195,6 @@ class CopyCheck:
                 sites |= {(age, worker.site), (age, "")} if holding.files is None else set()
                 paths.update((age, file.path) for file in holding.files or ())
         return ((age, file) for age, file in items if (age, file.site) not in sites and (age, file.path) not in paths)
-
-    def _may_contradict(self, worker: Worker) -> bool:
-        """Return whether it may hold a file whose only authority is the copy of another worker."""
-        for comparison in self.comparisons:
-            verdicts = map(comparison.verdicts.get, list_shard_names(worker) or comparison.verdicts)
-            if any(item and item.agreed_paths and item.verified_paths.keys() - {worker} for item in verdicts):
-                return True
-        return False
 
     def _list_unlisted_workers(self, now: float, timeout_seconds: float) -> list[Worker]:
         """Return the connected workers whose inventory is still expected."""

@@ -138,7 +138,7 @@ class ExclusionPolicy:
         for age, flags in enumerate(older, 1):
             if flags.all():
                 causes[self._table.snapshots[age]] = "no worker has any of its files"
-            elif has_newest and (site := self._find_closed_site(age, flags)):
+            elif has_newest and flags.any() and (site := self._find_closed_site(age, flags)):
                 cause = f"no worker has its files of site {site!r}, which has none in the newest snapshot"
                 causes[self._table.snapshots[age]] = cause
         if causes and not newest.all():
@@ -146,9 +146,19 @@ class ExclusionPolicy:
             raise InvalidDataError(f"snapshot {name!r}: {cause}", {}, causes)
 
     def _find_closed_site(self, age: int, is_due: np.ndarray) -> str | None:
-        """Return a site that the newest snapshot lacks, and whose splits of snapshot `age` are all in `is_due`."""
-        open_sites, site_splits = (self._table.tables[index].site_splits for index in (0, age))
-        closed_sites = sorted(site_splits.keys() - open_sites.keys() - {""}) if any(open_sites) else []
+        """Return a site that the newest snapshot lacks, and whose splits of snapshot `age` are all in `is_due`.
+
+        If the paths state no site, a split has the one that loaded it, and a site with a connected worker is open.
+        """
+        newest, older = self._table.tables[0], self._table.tables[age]
+        open_sites, site_splits = set(newest.site_splits), older.site_splits
+        if not any(open_sites):
+            open_sites = {worker.site for worker in self._scheduler.workers.values() if worker.is_connected}
+            open_sites.update(record.site for record in newest.records)
+            site_splits = defaultdict(list)
+            for index, record in enumerate(older.records):
+                site_splits[record.site].append(index)
+        closed_sites = sorted(site_splits.keys() - open_sites - {""})
         return next((site for site in closed_sites if is_due[site_splits[site]].all()), None)
 
     def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.model import Model
@@ -42,6 +43,12 @@ class Fingerprint(msgspec.Struct, frozen=True):
     """With their snapshots."""
 
 
+class SaveRegistrations(msgspec.Struct, frozen=True):
+    """Replace each snapshot's stored value before the next commit. They are later `RetrainStart.registrations`."""
+
+    registrations: list[SnapshotRegistration]
+
+
 class CloseRound(msgspec.Struct, frozen=True):
     """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
 
@@ -55,7 +62,7 @@ class Finish(msgspec.Struct, frozen=True):
     outcome: Outcome
 
 
-Instruction = Allocate | Broadcast | Reply | Measure | Fingerprint | CloseRound | Finish
+Instruction = Allocate | Broadcast | Reply | Measure | Fingerprint | SaveRegistrations | CloseRound | Finish
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):

@@ -19,6 +19,7 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -38,6 +39,7 @@ from detnewton.retrain.instructions import (
     Instruction,
     Measure,
     Reply,
+    SaveRegistrations,
 )
 from detnewton.retrain.inventories import choose_feature_names, find_unselected_names
 from detnewton.retrain.members import Members
@@ -49,7 +51,9 @@ from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.comparison import keeps_authorities
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.registry import ShardRegistry
 from detnewton.scheduler.scheduler import Scheduler
+from detnewton.scheduler.shard_verdict import RootHash
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
 from detnewton.verdicts.baseline import Omission, decode_baseline
@@ -72,6 +76,8 @@ class RetrainStart:
     spec: RetrainSpec
     window: Window
     epoch: int
+    registrations: Mapping[str, SnapshotRegistration] = field(default_factory=dict)
+    """By snapshot: the stored ones."""
     age_seconds: float = 0.0
     attempt: int = 1
     review_context: ReviewContext = field(default_factory=ReviewContext)
@@ -125,7 +131,8 @@ class RetrainMachine:
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
             has_local_steps=get_method(settings).uses_local_steps and not get_method(settings).always_pools,
         )
-        comparisons = list(map(planner.create_comparison, catalogs))
+        registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
+        comparisons = list(map(planner.create_comparison, catalogs, registries))
         self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
         self._copies = self.members.copies
         self._instructions: deque[Instruction] = deque()
@@ -178,7 +185,8 @@ class RetrainMachine:
         """Answer a `Fingerprint` instruction. Each result has the fields of `FingerprintResult`."""
         for (snapshot, file), (fingerprint, error, is_stalled) in results.items():
             comparison = self._copies.comparisons[self.assignment.snapshots.index(snapshot)]
-            comparison.set_root_fingerprint(file, fingerprint, error and f"the leader cannot read {error}", is_stalled)
+            cause = error and f"the leader cannot read {error}"
+            comparison.set_root_hash(file, RootHash(fingerprint, cause, is_stalled))
 
     def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -204,14 +212,15 @@ class RetrainMachine:
 
     def get_progress(self, now: float) -> Progress:
         members = self.members
-        unverified_workers = self._copies.pending_workers | self._copies.list_awaited_workers(now)
-        return members.reporter.build_progress(members.supervisor, self._assessment, unverified_workers, now)
+        awaited_names = {worker.name for worker in self._copies.pending_workers} | self._copies.list_awaited_names(now)
+        return members.reporter.build_progress(members.supervisor, self._assessment, awaited_names, now)
 
     def _advance_retrain(self, now: float) -> None:
         members = self.members
-        has_shortage = members.supervisor is not None and members.supervisor.exclusion.shortage_time < math.inf
-        self._copies.expire_growing_shards(now, has_shortage)
         members.update_verdicts(now)
+        if registrations := self._copies.new_registrations:
+            self._copies.new_registrations = []
+            self._instructions.append(SaveRegistrations(registrations))
         if self._final_commit is None and (files := self._copies.take_requested_files(now)):
             self._instructions.append(Fingerprint(files))
         is_planning = members.needs_plan and self._final_commit is None
@@ -299,7 +308,7 @@ class RetrainMachine:
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
-        supervisor.exclusion.split_errors, members.needs_plan = self._copies.find_split_errors(table), False
+        members.needs_plan = False
         members.profiles = self._assessment = None
         encoding = self._parent.checkpoint.encoding if self._parent else None
         if encoding and previous is None:  # An earlier leader has profiled at least the splits that it has counted.
@@ -323,8 +332,7 @@ class RetrainMachine:
             self._parent = self._create_parent(names)
         checkpoint = self._parent.checkpoint
         if resumed:
-            split_errors = checkpoint.split_errors | supervisor.exclusion.split_errors
-            supervisor.resume_exclusions(checkpoint.excluded_splits, split_errors)
+            supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
         table.set_columns(compute_digest(encode_value((checkpoint.optimizer.feature_names, checkpoint.encoding))))
         self._open_round(supervisor, now)
 
@@ -348,7 +356,6 @@ class RetrainMachine:
                 self._parent = None
             return None
         for comparison, item in zip(self._copies.comparisons, table.tables, strict=True):
-            comparison.adopt_listings(item)
             self._planner.adopt_table(comparison.catalog, self.assignment.data_settings, item, checkpoint.worker_count)
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
@@ -424,7 +431,7 @@ class RetrainMachine:
         if np.array_equal(is_included, current.is_included):
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
-            if may_close and self.members.confirm_files(now):
+            if may_close and not self._copies.list_awaited_names(now):
                 self._close_round(supervisor, current, now)
         elif current.change_splits(is_included):
             supervisor.set_included(is_included, now)

@@ -4,9 +4,9 @@ import math
 
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.collector import compare_tags
+from detnewton.retrain.confirmation import RegistrationConfirmer
 from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.inventories import InventoryWait
-from detnewton.retrain.listing_check import ListingCheck
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
@@ -56,12 +56,13 @@ class Members:
         self._assignment = assignment
         self._planner = planner
         self._timing = timing
-        self._listing_check = ListingCheck(comparisons, timing.minor_timeout_seconds)
+        self._confirmer = RegistrationConfirmer(comparisons, self.workers, timing.minor_timeout_seconds)
         self._replies: list[Acknowledgement | Rejection] = []
 
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
         """It may be a new process, with other files and an empty cache."""
-        worker = self.workers.setdefault(identity.name, Worker(identity.name, identity.site, identity.shard))
+        new_worker = Worker(identity.name, identity.site, identity.shard, identity.is_designated)
+        worker = self.workers.setdefault(identity.name, new_worker)
         worker.is_connected, worker.inventory, worker.error = True, None, ""
         worker.connection_time = worker.progress_time = now
         worker.record_contact(now)
@@ -94,21 +95,16 @@ class Members:
         replies, self._replies = self._replies, []
         return replies
 
-    def confirm_files(self, now: float) -> bool:
-        """Return whether no worker may yet contradict the files of a round that could close."""
-        return not self.copies.list_awaited_workers(now) and self._listing_check.confirm_listings(self._replies, now)
-
     def update_verdicts(self, now: float) -> None:
         """A late verdict acts like a late inventory."""
         if self.supervisor:
-            self.copies.check_row_counts(self.supervisor.table)
+            self._replies += self._confirmer.confirm_registrations(now)
             self._update_awaited_memory_limit(self.supervisor, now)
         for worker in self.copies.update_verdicts(now):
             self._update_worker(worker, now)
         if self.copies.has_new_verdicts and (supervisor := self.supervisor):
             self.copies.has_new_verdicts = False
             self.needs_plan |= self.copies.contradicts_table(supervisor.table)
-            supervisor.exclusion.split_errors |= self.copies.find_split_errors(supervisor.table)
 
     def _update_awaited_memory_limit(self, supervisor: Supervisor, now: float) -> None:
         """Each departure restarts a worker's timeout, so the round's total wait has that timeout too."""

@@ -10,6 +10,7 @@ import enum
 import msgspec
 import numpy as np
 
+from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
 from detnewton.objective.encoding import Encoding
@@ -25,6 +26,15 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     site: str
     shard: str | None = None
     """The only shard that it may read; None for a member of a pool."""
+    has_designation: bool = False
+    """As in `WorkerClaims`."""
+
+    @property
+    def is_designated(self) -> bool:
+        """Whether it registers the files of `shard`. A credential with the shard's name always does."""
+        if self.shard is None:
+            return False
+        return self.has_designation or self.name.partition("/")[0] == derive_worker_name(self.shard)
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -134,7 +144,7 @@ class RejectionReason(enum.StrEnum):
     UNVERIFIED_COPIES = "unverified_copies"
     """Its files of the snapshot in `Rejection.detail` are not those that the leader has listed. It hashes them."""
     OUTDATED_LISTING = "outdated_listing"
-    """Other shards were listed since. It lists again, and sends `Rejection.detail` as `Inventory.listing_request`."""
+    """A shard has new files. The worker lists again, and sends `Rejection.detail` as `Inventory.listing_request`."""
     MALFORMED = "malformed"
     NON_FINITE = "non_finite"
     UNAUTHORIZED = "unauthorized"

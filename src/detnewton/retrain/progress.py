@@ -95,7 +95,7 @@ class ProgressReporter:
         self,
         supervisor: Supervisor | None,
         assessment: Assessment | None,
-        unverified_workers: Iterable[Worker],
+        awaited_names: Iterable[str],
         now: float,
     ) -> Progress:
         """`assessment` is None before the first request, and between rounds."""
@@ -106,7 +106,7 @@ class ProgressReporter:
         delay_time = min(self.advance_time + _STALL_SECONDS, shortage_time + self._timing.straggler_grace_seconds)
         is_delayed = is_waiting and now >= delay_time
         reasons = ["waiting for the workers' inventories" if is_waiting else "committing"]
-        if is_waiting and (unverified_names := sorted(worker.name for worker in unverified_workers)):
+        if is_waiting and (unverified_names := sorted(awaited_names)):
             reasons = [f"waiting for the file fingerprints of {list_names(unverified_names)}"]
         awaited_shards, errors = list[str](), dict[str, str]()
         if supervisor and assessment and is_waiting:

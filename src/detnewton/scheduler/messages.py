@@ -32,8 +32,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     worker: str
     holdings: list[Holding | str]
     """By age. Text is the digest of a holding in the worker's previous inventory."""
-    repeated_listings: dict[str, bool] = {}
-    """For each snapshot whose holding is an earlier one, because its files are gone: whether the marker remains."""
+    repeated_snapshots: list[str] = []
+    """Those whose holding is an earlier one, because their files are gone. It registers and confirms nothing."""
     listing_request: str = ""
     """The leader's last request for a new listing that arrived before this listing began."""
     cached_keys: list[Annotated[int, msgspec.Meta(ge=0)]] = []

@@ -7,10 +7,12 @@ from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, sum_sizes
-from detnewton.scheduler.comparison import ShardVerdict, SnapshotComparison, list_table_files
+from detnewton.scheduler.comparison import SnapshotComparison, list_table_files
 from detnewton.scheduler.division import Division
 from detnewton.scheduler.memory_limits import MemoryLimits
 from detnewton.scheduler.messages import Holding, Inventory, SnapshotFingerprints
+from detnewton.scheduler.registry import ShardRegistry
+from detnewton.scheduler.shard_verdict import RootHash, ShardVerdict
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.workers import Worker
 
@@ -30,7 +32,7 @@ class Planner:
         """With the number of workers that each was built for, and the last retrain that used it."""
         self._holdings: dict[str, dict[str, Holding]] = {}
         """By worker and snapshot."""
-        self._root_fingerprints: dict[str, tuple[dict[FileEntry, str], int]] = {}
+        self._root_hashes: dict[str, tuple[dict[FileEntry, RootHash], int]] = {}
         """By snapshot, with the last retrain that used each. A `FileEntry` has the file's whole identity."""
         self._prepared_tables: dict[tuple[Catalog, int, int], SnapshotTable] = {}
         """By catalog, worker count and row group size. They are valid if no worker has copies of its own."""
@@ -41,13 +43,13 @@ class Planner:
         self._prepared_tables = {}
         oldest = self.retrain_count - _RETAINED_RETRAIN_COUNT
         self._tables = {key: entry for key, entry in self._tables.items() if entry[2] >= oldest}
-        self._root_fingerprints = {key: entry for key, entry in self._root_fingerprints.items() if entry[1] >= oldest}
+        self._root_hashes = {key: entry for key, entry in self._root_hashes.items() if entry[1] >= oldest}
         return self.retrain_count
 
-    def create_comparison(self, catalog: Catalog) -> SnapshotComparison:
-        fingerprints, _ = self._root_fingerprints.get(catalog.snapshot, ({}, 0))
-        self._root_fingerprints[catalog.snapshot] = fingerprints, self.retrain_count
-        return SnapshotComparison(catalog, fingerprints)
+    def create_comparison(self, catalog: Catalog, registry: ShardRegistry) -> SnapshotComparison:
+        root_hashes, _ = self._root_hashes.get(catalog.snapshot, ({}, 0))
+        self._root_hashes[catalog.snapshot] = root_hashes, self.retrain_count
+        return SnapshotComparison(catalog, root_hashes, registry)
 
     def resolve_holdings(self, inventory: Inventory, snapshots: list[str]) -> list[Holding] | None:
         """Return the holdings by age, or None if the inventory names one that is unknown."""

@@ -171,14 +171,13 @@ class Readers:
             for copy, cause in worker.rejected_copies.get(age, {}).items():
                 if any(copy.path == file.path for file in split.files) if split else copy.shard == name:
                     return cause
+        for worker in self._workers.values():
             if worker.inventory is None or worker.has_pending_copies or name not in list_shard_names(worker):
                 continue
-            holding = worker.holdings[age]
             if error := worker.error or worker.inventory.error:
                 return error
             if split is None:
-                cause = "found no _SUCCESS marker, so it may lack files" if holding.files else "has none of its files"
-                return f"shard {name!r}: worker {worker.name!r} {cause}"
+                return f"shard {name!r}: worker {worker.name!r} has none of its files"
             if not self.is_reader(worker, index):
                 file = f"{split.file.path} with {split.file.byte_count} bytes"
                 return f"shard {name!r}: the files have changed or are incomplete: worker {worker.name!r} has no {file}"

@@ -13,6 +13,8 @@ class Worker:
     site: str
     shard: str | None
     """The only shard that it may read; None for a member of a pool."""
+    is_designated: bool = False
+    """It registers the files of `shard`."""
     is_connected: bool = False
     inventory: Inventory | None = None
     holdings: list[Holding] = field(default_factory=list)
@@ -74,6 +76,10 @@ class Worker:
     """By its own clock, at its last progress."""
     _seconds_per_byte: float | None = None
     completed_backup_byte_count: float = 0.0
+
+    @property
+    def is_standby(self) -> bool:
+        return self.shard is not None and not self.is_designated
 
     @property
     def is_usable(self) -> bool:

@@ -1,7 +1,7 @@
 """Creates a deployment's credentials, and issues more later. Only these functions read `authority.json`."""
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from pathlib import Path
 
 import msgspec
@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
+from detnewton.formats.registrations import derive_worker_name
 from detnewton.security.certificates import KeyPair, create_ca, create_node_certificate
 from detnewton.security.credentials import (
     SECRETS_FILE_NAME,
@@ -27,6 +28,7 @@ from detnewton.security.tokens import (
     PoolClaims,
     RelayClaims,
     Role,
+    TokenVerifier,
     WorkerClaims,
     sign_claims,
     validate_label,
@@ -94,6 +96,31 @@ def issue_credentials(
     )
 
 
+def issue_worker_credential(
+    directory: str | Path, name: str, shards: Sequence[str], revoked_names: Set[str], is_designated: bool | None
+) -> list[str]:
+    """Issue one credential, and return the shards whose designated worker it is.
+
+    If `is_designated` is None, those are the shards that have no other credential, or whose designation it replaces.
+    """
+    layout = CredentialLayout(directory)
+    authority, path = read_secrets(layout.authority_path, AuthoritySecrets), layout.get_worker_path(name)
+    designated_shards = {shard for shard in shards if is_designated or name == derive_worker_name(shard)}
+    if designated_shards and is_designated is False:
+        raise InputError(f"a credential with its shard's name is always designated: choose another name than {name!r}")
+    if is_designated is None and len(designated_shards) < len(shards):
+        verifier = TokenVerifier(authority.replica.public_key, revoked_names)
+        tokens = (item for other in path.parent.glob("*.json") for item in read_secrets(other, WorkerSecrets).tokens)
+        results = (verifier.verify_token(item.token) for item in tokens if item.shard in shards)
+        issued = [claims for claims in results if isinstance(claims, WorkerClaims)]
+        designated_shards |= set(shards) - {claims.shard for claims in issued if claims.name != name}
+        designated_shards |= {claims.shard for claims in issued if claims.name == name and claims.has_designation}
+    signing_key = Ed25519PrivateKey.from_private_bytes(authority.signing_key)
+    content = _encode_secrets(_sign_worker_tokens(name, shards, signing_key, designated_shards))
+    _write_files({path: content}, is_durable=False)
+    return sorted(designated_shards)
+
+
 def _build_files(
     layout: CredentialLayout,
     authority: AuthoritySecrets,
@@ -131,13 +158,15 @@ def _build_files(
     return files
 
 
-def _sign_worker_tokens(name: str, shards: Sequence[str], signing_key: Ed25519PrivateKey) -> WorkerSecrets:
+def _sign_worker_tokens(
+    name: str, shards: Sequence[str], signing_key: Ed25519PrivateKey, designated_shards: Set[str] = frozenset()
+) -> WorkerSecrets:
     if not shards or len(set(shards)) != len(shards):
         raise InputError(f"worker credential {name!r} needs one or more distinct shards, got {list(shards)}")
     tokens = []
     for shard in shards:
         worker = name if len(shards) == 1 else f"{name}/{shard}"
-        token = sign_claims(WorkerClaims(name, shard, worker), signing_key)
+        token = sign_claims(WorkerClaims(name, shard, worker, shard in designated_shards), signing_key)
         if len(token) > MAX_TOKEN_LENGTH:
             raise InputError(f"shard name {shard!r} is too long for a token of {MAX_TOKEN_LENGTH} characters")
         tokens.append(WorkerToken(shard, worker, token))

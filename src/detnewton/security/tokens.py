@@ -28,12 +28,14 @@ class Role(enum.StrEnum):
     PEER = "peer"
 
 
-class WorkerClaims(msgspec.Struct, frozen=True, tag="worker"):
+class WorkerClaims(msgspec.Struct, frozen=True, omit_defaults=True, tag="worker"):
     """Permits the worker id `worker` to serve `shard`. `name` is the credential's name."""
 
     name: str
     shard: str
     worker: str
+    has_designation: bool = False
+    """It is the shard's designated worker, whatever `name` is."""
 
 
 class PoolClaims(msgspec.Struct, frozen=True, tag="pool"):

@@ -17,6 +17,11 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     worker = add_action(actions, "worker", "Issue a credential that is valid only for its shards", issue_for_worker)
     add_node_options(worker, "the credential's name; a standby worker needs its own")
     worker.add_argument("--shard", action="append", required=True, help="repeat it for a machine with several shards")
+    worker.add_argument(
+        "--role",
+        choices=("designated", "standby"),
+        help="the designated worker's disk defines a shard's files (default: designated for a shard's only credential)",
+    )
     relay = add_action(actions, "relay", "Issue a relay's certificate and token", issue_for_relay)
     add_node_options(relay, "the relay's name in the configuration")
 
@@ -41,12 +46,14 @@ def issue_for_pool(arguments: argparse.Namespace) -> None:
 
 
 def issue_for_worker(arguments: argparse.Namespace) -> None:
-    from detnewton.security.authority import issue_credentials
+    from detnewton.security.authority import issue_worker_credential
     from detnewton.security.credentials import CredentialLayout
 
-    directory = _load_issuer_config(arguments).security.directory
-    issue_credentials(directory, workers={arguments.name: arguments.shard})
-    print_progress(f"wrote {CredentialLayout(directory).get_worker_path(arguments.name)}")
+    config, name, shards = _load_issuer_config(arguments).security, arguments.name, arguments.shard
+    is_designated = None if arguments.role is None else arguments.role == "designated"
+    designated = issue_worker_credential(config.directory, name, shards, set(config.revoked_names), is_designated)
+    roles = (f"{'the designated worker' if shard in designated else 'a standby'} of {shard!r}" for shard in shards)
+    print_progress(f"wrote {CredentialLayout(config.directory).get_worker_path(name)} for {', '.join(roles)}")
 
 
 def issue_for_relay(arguments: argparse.Namespace) -> None:

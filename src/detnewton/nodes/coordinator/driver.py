@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -24,6 +25,7 @@ from detnewton.retrain.instructions import (
     Instruction,
     Measure,
     Reply,
+    SaveRegistrations,
 )
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.members import Members
@@ -47,7 +49,7 @@ _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 
 
 class IdentityChangedError(Exception):
-    """A worker has reconnected with another site or shard. The machine's plan and verdicts assume the former ones."""
+    """A worker has reconnected with another site, shard or role. The plan and the verdicts assume the former ones."""
 
 
 class MachineDriver:
@@ -68,6 +70,7 @@ class MachineDriver:
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
+        self._registrations: dict[str, SnapshotRegistration] = {}
         self._progress_time = self._commit_deadline = 0.0
 
     def add_event(self, event: Event) -> None:
@@ -76,14 +79,15 @@ class MachineDriver:
             self._wakeup.set()
 
     def connect_worker(self, identity: WorkerIdentity) -> None:
-        """`run` raises `IdentityChangedError` if the machine knows `identity.name` with another site or shard."""
+        """`run` raises `IdentityChangedError` if the machine knows `identity.name` with another identity."""
 
         def add_member(members: Members, now: float) -> None:
             known = members.workers.get(identity.name)
-            if known and (known.site, known.shard) != (identity.site, identity.shard):
+            new_fields = identity.site, identity.shard, identity.is_designated
+            if known and (old_fields := (known.site, known.shard, known.is_designated)) != new_fields:
                 raise IdentityChangedError(
-                    f"worker {identity.name!r} had site={known.site!r} and shard={known.shard!r}, "
-                    f"and has reconnected with site={identity.site!r} and shard={identity.shard!r}"
+                    f"worker {identity.name!r} had (site, shard, is_designated)={old_fields}, "
+                    f"and has reconnected with {new_fields}"
                 )
             members.connect_worker(identity, now)
 
@@ -93,6 +97,11 @@ class MachineDriver:
         decision, self._decision = self._decision, None
         self.has_decision.clear()
         return decision
+
+    def take_registrations(self) -> list[SnapshotRegistration]:
+        """Return those that must be saved before the result of any earlier `take_decision` is."""
+        registrations, self._registrations = self._registrations, {}
+        return list(registrations.values())
 
     async def call_machine(self, function: Callable[[RetrainMachine], T]) -> T:
         assert self.machine is not None
@@ -135,6 +144,8 @@ class MachineDriver:
                         self._measurements.put_nowait(instruction)
                     case Fingerprint(files):
                         self._unhashed_files += files
+                    case SaveRegistrations(registrations):
+                        self._registrations.update((item.snapshot, item) for item in registrations)
                     case _:
                         self._decision = instruction
                         self.has_decision.set()

@@ -22,7 +22,7 @@ from detnewton.data.listing import (
     list_snapshot_files,
 )
 from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
-from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.names import SUCCESS_MARKER, parse_file_name
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
@@ -328,6 +328,12 @@ class SnapshotInspector:
         except DetnewtonError:
             return FileListing()
 
+    def _is_marker_entry(self, entry: ManifestEntry) -> bool:
+        """`detnewton manifest` knows no marker, and takes one such as `done.txt` for a shard."""
+        shard = entry.shard.rpartition("/")[2]
+        paths = set(entry.get_fingerprints()) if isinstance(entry, StoredManifestEntry) else set()
+        return any(parse_file_name(marker)[0] == shard and paths <= {marker} for marker in self.location.markers)
+
     def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
         if not (isinstance(entry, StoredManifestEntry) and entry.files):
             return None
@@ -353,6 +359,7 @@ class SnapshotInspector:
                 file_fingerprints=self._get_file_fingerprints(entry),
             )
             for entry in manifest
+            if entry.shard in shard_files or not self._is_marker_entry(entry)
         }
         shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
         for shard, entries in shard_files.items():

@@ -90,7 +90,7 @@ class RelayUpstream(Protocol):
 def _identify_worker(claims: Claims | None, join: WorkerJoined) -> WorkerIdentity | None:
     """Return the identity that `claims` permit, or None if they permit no worker of that name."""
     if isinstance(claims, WorkerClaims):
-        return WorkerIdentity(claims.worker, join.site[:MAX_NAME_LENGTH], claims.shard)
+        return WorkerIdentity(claims.worker, join.site[:MAX_NAME_LENGTH], claims.shard, claims.has_designation)
     if isinstance(claims, PoolClaims) and join.worker.startswith(claims.worker_prefix):
         is_valid = len(join.worker) - len(claims.worker_prefix) <= MAX_NAME_LENGTH and join.worker.isprintable()
         return WorkerIdentity(join.worker, claims.site) if is_valid else None

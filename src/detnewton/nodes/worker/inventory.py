@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from detnewton.data.errors import DataUnavailableError, EmptyShardError, translate_read_errors
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.feature_names import find_feature_names, select_schema_files
 from detnewton.data.listing import (
     EVERY_SITE,
@@ -50,7 +50,7 @@ class Listing:
     """As in `Inventory`."""
     row_group_byte_count: int = 0
     schema_error: DetnewtonError | None = None
-    repeated_listings: dict[str, bool] = field(default_factory=dict)
+    repeated_snapshots: list[str] = field(default_factory=list)
     """As in `Inventory`."""
 
     @property
@@ -93,7 +93,7 @@ class Storage:
         After a failed read, the same path on this machine is no longer assumed to be the leader's directory.
         """
         is_shared = not (self.is_private or self.identity.shard or (has_failures and self.location.is_local))
-        repeated_listings: dict[str, bool] = {}
+        repeated_snapshots: set[str] = set()
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
@@ -102,19 +102,18 @@ class Storage:
                 return SnapshotListing()
             item = self._list_snapshot(name, digests)
             # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
-            is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
-            # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
-            is_emptied = item.holding.is_marked and age == 0 and not digests
-            if not is_outage or is_emptied:
+            if not (isinstance(item.error, DataUnavailableError) and name in previous.snapshots):
                 return item
             if previous.snapshots[name].holding.files:
-                repeated_listings[name] = item.holding.is_marked
+                repeated_snapshots.add(name)
             return previous.snapshots[name]
 
         ages = range(len(assignment.snapshots))
         items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
         listing = Listing(
-            self.location, dict(zip(assignment.snapshots, items, strict=True)), repeated_listings=repeated_listings
+            self.location,
+            dict(zip(assignment.snapshots, items, strict=True)),
+            repeated_snapshots=sorted(repeated_snapshots),
         )
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
@@ -139,8 +138,7 @@ class Storage:
             is_marked = has_marker(self.location, name, self.marker, site=site)
             files = list_snapshot_files(self.location, name, site=site, shard=shard)
         except DetnewtonError as error:
-            is_emptied = isinstance(error, EmptyShardError) and is_marked
-            return SnapshotListing(Holding([], is_emptied, "empty" if is_emptied else "none"), {}, error)
+            return SnapshotListing(Holding([], digest="none"), {}, error)
         if not self.is_private:  # The leader's listing has no inodes, because they may differ between mounts.
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}

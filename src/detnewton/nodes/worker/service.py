@@ -177,7 +177,7 @@ class WorkerService:
                 assignment_number=session.assignment.number,
                 worker=self._storage.identity.name,
                 holdings=[item.holding for item in listing.snapshots.values()],
-                repeated_listings=listing.repeated_listings,
+                repeated_snapshots=listing.repeated_snapshots,
                 listing_request=listing_request,
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
