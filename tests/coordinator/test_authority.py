@@ -109,12 +109,10 @@ def test_larger_copy_does_not_win_over_a_smaller_one(tmp_path):
     assert paths[0].stat().st_size < (tmp_path / "a/hour/part-0.parquet").stat().st_size
     with run_deployment(tmp_path, [], [[*POOL, "--data-directory", tmp_path / disk] for disk in "ab"]) as client:
         wait_until(lambda: len(client.get_status().workers) == 2)
-        status = client.wait_for_retrain(
-            client.submit_retrain("hour", manifest=build_manifest_entries(files)), timeout_seconds=60
-        )
-        assert status.state == "failed" and "have different copies" in status.reason
+        retrain_id = client.submit_retrain("hour", manifest=build_manifest_entries(files))
+        wait_for_delay(client, retrain_id, "have different copies")
         shutil.copyfile(paths[0], tmp_path / "a/hour/part-0.parquet")
-        assert_optimal(client, client.submit_retrain("hour", manifest=build_manifest_entries(files)), paths)
+        assert_optimal(client, retrain_id, paths)
 
 
 @pytest.mark.parametrize("has_root", [True, False], ids=["rejected", "replaced"])
@@ -170,10 +168,8 @@ def test_corrected_disks_of_a_shard_train_whatever_an_earlier_retrain_saw(tmp_pa
         assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
         with run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "b"):
             wait_until(lambda: len(client.get_status().workers) == 2)
-            status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=60)
-            assert status.state == "failed" and "have different files" in status.reason
-            shutil.copyfile(paths[2], standby_paths[2])
             assert_optimal(client, client.submit_retrain("hour"), paths)
+            shutil.copyfile(paths[2], standby_paths[2])
             for path in (paths.pop(), standby_paths.pop()):
                 path.unlink()
             assert_optimal(client, client.submit_retrain("hour", l2=1e-3, gate=False), paths)

@@ -63,9 +63,11 @@ class Deployment(contextlib.ExitStack):
         self._wait_for_workers()
 
     def change_copy(self, generator):
-        """Where agreement is the authority, one disk's copy of each file stays valid, so the right rows are known."""
+        """Without a root or hashes, the designated worker's disk or one of a pool's copies stays valid."""
         index = generator.randrange(FILE_COUNT // 3)
         disk = index % 2 if self._authority == "agreement" else generator.randrange(2)
+        if (self._layout, self._authority) == ("standby", "agreement"):
+            disk = 1
         name, action = (
             f"part/{index}.parquet",
             generator.choice(["change", "overwrite", "truncate", "delete", "repair"]),
@@ -125,16 +127,14 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
                 if index == submission_index:
                     retrain_id = deployment.submit_retrain(number)
                 if index == failover_index and number == 1:
-                    if authority == "agreement":  # The first holder to reconnect would be its own authority.
+                    if (layout, authority) == ("pool", "agreement"):  # A sole stale copy would match the manifest.
                         deployment.repair_copies()
                     deployment.replace_leader()
                 time.sleep(generator.expovariate(20))
             deployment.repair_copies()
             status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
-            if status.state == "published":
-                deployment.check_model(status.version)
-            else:
-                assert authority == "agreement" and "have different" in status.reason, status.reason
+            assert status.state == "published", status.reason
+            deployment.check_model(status.version)
         status = deployment.client.wait_for_retrain(deployment.submit_retrain(RETRAIN_COUNT), timeout_seconds=90)
         assert status.state == "published" and deployment.check_model(status.version).coverage == 1
     result = run_command(

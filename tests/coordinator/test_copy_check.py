@@ -51,7 +51,7 @@ class Retrain:
     def add_worker(self, name, file=COPY, shard=None, is_marked=True, is_root_path=False, **fields):
         self._digests[name] = str((file, is_marked))
         holding = Holding([file], is_marked, self._digests[name], is_root_path) if file else Holding()
-        self.members.connect_worker(WorkerIdentity(name, "site", shard), self.now)
+        self.members.connect_worker(WorkerIdentity(name, "site", shard, has_designation=bool(shard)), self.now)
         number = self.machine.assignment.number
         inventory = Inventory(retrain_id="id", assignment_number=number, worker=name, holdings=[holding], **fields)
         self.members.handle_message(inventory, self.now)
@@ -146,11 +146,10 @@ def test_sampled_fingerprint_rejects_a_copy_but_verifies_none():
 
 
 @pytest.mark.parametrize("stale", [STALE, "99:stale", "101:stale"])
-def test_copies_that_disagree_without_an_authority_are_invalid_for_this_retrain_only(stale):
+def test_different_copies_that_match_a_manifest_without_hashes_are_missing_in_this_retrain_only(stale):
     retrain = Retrain(None)
     retrain.add_holders(a=stale, b=VALID)
-    [finish] = retrain.list_instructions(Finish)
-    assert "workers 'a' and 'b' have different copies" in finish.outcome.reason and not retrain.list_tasks()
+    assert "workers 'a' and 'b' have different copies" in retrain.get_error() and not retrain.list_tasks()
     retrain = Retrain(None, planner=retrain.planner)
     retrain.add_holders(b=VALID)
     assert retrain.list_readers() == ["b"]
@@ -166,17 +165,16 @@ def test_agreement_waits_for_every_connected_holder():
     assert retrain.list_readers() == ["a"]
 
 
-def test_late_holder_keeps_the_round_open_until_it_has_reported():
+def test_file_without_a_hash_has_no_reader_until_a_late_holder_has_reported():
     retrain = Retrain(None)
     retrain.add_holders(a=VALID)
     assert retrain.list_readers() == ["a"]
     layout_id = retrain.members.supervisor.layout_id
     retrain.add_worker("b")
-    assert retrain.list_readers() == ["a"]
-    assert [worker.name for worker in retrain.members.copies.list_awaited_workers(retrain.now)] == ["b"]
+    assert retrain.list_readers() == []
     retrain.send_report("b", VALID)
     assert retrain.list_readers() == ["a", "b"] and retrain.members.supervisor.layout_id == layout_id
-    assert not retrain.members.copies.list_awaited_workers(retrain.now)
+    assert not retrain.members.copies.list_awaited_names(retrain.now)
 
 
 def test_copy_that_is_unreadable_or_still_being_written_does_not_invalidate_another():

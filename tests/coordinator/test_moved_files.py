@@ -7,9 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from tests.coordinator.test_authority import write_snapshot
-from tests.coordinator.test_shard_files import CURRENT, Retrain
 from tests.support.deployment import run_deployment, run_node
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
@@ -46,54 +44,3 @@ def test_file_that_moves_between_two_listings_counts_once(tmp_path, source, targ
         model = client.get_model()
     assert (model.row_count, model.coverage) == (4 * len(build_columns()["label"]), 1)
     assert compute_model_gap(model, paths["early"] + paths["late"]) <= 1e-8
-
-
-def test_rewritten_file_requests_a_new_listing_of_the_other_disks():
-    retrain = Retrain()
-    retrain.set_files("s", CURRENT)
-    retrain.advance_time()
-    retrain.members.confirm_files(retrain.now)
-    now = retrain.now + 60
-    assert retrain.members.confirm_files(now)
-    retrain.set_files("large", {"large/0": "10000:merged"})
-    retrain.members.update_verdicts(now)
-    assert not retrain.members.confirm_files(now)
-
-
-def answer_listing_request(names):
-    """The shard has the workers `s` and `standby`, of which `names` list their disks again."""
-    retrain = Retrain()
-    for name in ("s", "standby"):
-        retrain.set_files(name, CURRENT)
-    retrain.advance_time()
-    assert not retrain.members.confirm_files(retrain.now)
-    (request,) = {reply.detail for reply in retrain.members.take_replies()}
-    retrain.set_files("large", {"large/0": "9900:e"}, listing_request=request)
-    assert not retrain.members.confirm_files(retrain.now)
-    for name in names:
-        retrain.set_files(name, CURRENT, listing_request=request)
-    return retrain
-
-
-@pytest.mark.parametrize(("names", "is_confirmed"), [(["s", "standby"], True), (["standby"], False)])
-def test_standby_does_not_answer_for_its_primary(names, is_confirmed):
-    retrain = answer_listing_request(names)
-    assert retrain.members.confirm_files(retrain.now) == is_confirmed
-
-
-def test_standby_is_awaited_if_its_primary_fails_before_it_answers():
-    retrain = answer_listing_request([])
-    retrain.members.disconnect_worker("s")
-    assert not retrain.members.confirm_files(retrain.now)
-
-
-@expect_known_issue("every connected holder is awaited")
-def test_frozen_standby_is_not_awaited_once_its_primary_has_listed_again():
-    retrain = answer_listing_request(["s"])
-    check_expectation(retrain.members.confirm_files(retrain.now), "the standby is awaited")
-
-
-@expect_known_issue("an unconfirmed listing stands after `minor_timeout_seconds`")
-def test_listing_of_a_paused_primary_is_awaited_as_long_as_a_silent_worker():
-    retrain = answer_listing_request(["standby"])
-    check_expectation(not retrain.members.confirm_files(retrain.now + 60), "the round may close")

@@ -2,16 +2,15 @@
 
 import subprocess
 import sys
-import time
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import pytest
 
 from detnewton.formats.settings import TimingSettings
-from tests.coordinator.test_authority import write_snapshot
+from tests.coordinator.test_authority import assert_optimal, wait_for_delay, write_snapshot
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
@@ -31,6 +30,11 @@ def run_standby(directory):
     config = "--config", directory / "deployment.toml"
     assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
     return run_node("worker", *config, "--name", "standby", "--data-directory", directory / "standby")
+
+
+def run_primary(directory, name):
+    config = "--config", directory / "deployment.toml"
+    return run_node("worker", *config, "--name", name, "--data-directory", directory / "primary")
 
 
 @pytest.fixture
@@ -54,21 +58,33 @@ def run_with_slow_primary(directory, delay_seconds):
 def test_stale_standby_is_not_trained_on_while_the_primary_lists_slowly(tmp_path, primary_paths):
     with run_with_slow_primary(tmp_path, 3 * TimingSettings().minor_timeout_seconds) as client:
         status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=120)
-    assert status.state == "failed" and "have different copies" in status.reason, status.reason
+        assert status.state == "published", status.reason
+        assert compute_model_gap(client.get_model(), primary_paths) <= 1e-8
 
 
 def test_stale_standby_is_not_trained_on_while_the_primarys_listing_hangs(tmp_path, primary_paths):
-    """After `straggler_timeout_seconds`, the primary counts as down."""
     with run_with_slow_primary(tmp_path, 3600) as client:
-        retrain_id, deadline = client.submit_retrain("hour"), time.monotonic() + 100
-        while time.monotonic() < deadline:
-            assert (status := client.get_retrain(retrain_id)).state in ("pending", "running", "delayed"), status.reason
-            time.sleep(0.1)
+        wait_for_delay(client, client.submit_retrain("hour"), "has not listed its files yet")
 
 
-@expect_known_issue("a stale and a current standby send the same messages")
 def test_stale_standby_is_not_trained_on_while_the_primary_is_down(tmp_path, primary_paths):
     with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path):
-        status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=120)
-        gap = compute_model_gap(client.get_model(), primary_paths) if status.state == "published" else 0
-    check_expectation(gap <= 1e-8, gap)
+        wait_for_delay(client, retrain_id := client.submit_retrain("hour"), "has not registered its files")
+        with run_primary(tmp_path, "part"):
+            assert_optimal(client, retrain_id, primary_paths)
+
+
+def test_only_credential_of_a_shard_registers_it_under_any_name(tmp_path, primary_paths):
+    with run_deployment(tmp_path, SHARD_OPTIONS, []) as client:
+        (tmp_path / "credentials/workers/part.json").unlink()
+        issue = partial(
+            run_command, "credential", "worker", "--config", tmp_path / "deployment.toml", "--shard", "part"
+        )
+        assert "the designated worker" in issue("--name", "machine").stderr
+        with run_standby(tmp_path):
+            assert "the designated worker" in issue("--name", "machine").stderr
+            assert "a standby" in issue("--name", "third").stderr
+            assert "the designated worker" in issue("--name", "third", "--role", "designated").stderr
+            assert "always designated" in issue("--name", "part", "--role", "standby").stderr
+            with run_primary(tmp_path, "machine"):
+                assert_optimal(client, client.submit_retrain("hour"), primary_paths)

@@ -1,6 +1,5 @@
 """Open bugs of the readers: damage that is not detected, and memory that is not reserved."""
 
-import json
 import multiprocessing
 import re
 from concurrent.futures import ProcessPoolExecutor
@@ -22,7 +21,6 @@ from tests.data.test_long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
 from tests.data.test_memory_limit import build_source, scan_sources
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
 from tests.data.test_unmeasured_memory import upload_source
-from tests.support.commands import run_command
 from tests.support.known_issues import check_expectation, expect_known_issue
 
 CSV = b"x0,label\n" + b"1.5,0\n2.5,1\n" * 20
@@ -44,20 +42,14 @@ def test_csv_part_that_is_cut_at_the_end_of_a_line_is_refused_without_checksums(
     check_complete_or_refused(str(tmp_path), 40)
 
 
-@expect_known_issue("the command does not know the schedule's marker")
-def test_manifest_omits_a_marker_with_content(tmp_path):
-    (tmp_path / "part-0.csv").write_bytes(CSV)
-    (tmp_path / "done.txt").write_text("finished 2027-03-01\n")
-    assert run_command("manifest", tmp_path, "--write").returncode == 0
-    shards = [entry["shard"] for entry in json.loads((tmp_path / "_manifest.json").read_text())["shards"]]
-    check_expectation(shards == ["part-0"], shards)
-
-
-@expect_known_issue("a remote part without bytes is taken for an empty partition")
-def test_emptied_remote_part_is_refused(bucket):  # noqa: F811
-    bucket.put_objects({"part-0.csv": CSV, "part-1.csv": CSV})
+@pytest.mark.parametrize(
+    "name",
+    ["part-1.csv", pytest.param("part-00001.csv", marks=expect_known_issue("it equals an empty partition of Spark"))],
+)
+def test_emptied_remote_part_is_refused(bucket, name):  # noqa: F811
+    bucket.put_objects({"part-0.csv": CSV, name: CSV})
     assert [count_rows(file, DETECTED_DIALECT) for file in find_files(bucket.uri)] == [40, 40]
-    bucket.put_objects({"part-1.csv": b""})
+    bucket.put_objects({name: b""})
     check_complete_or_refused(bucket.uri, 80)
 
 

@@ -451,7 +451,7 @@ def test_forked_child_fails_instead_of_hanging(bucket, monkeypatch):
 
 
 def test_empty_partition_is_skipped_without_a_checksum_file(bucket):
-    bucket.put_objects({"part-0.csv": b"", "part-1.csv": CSV})
+    bucket.put_objects({"part-00000-0b21-c000.csv": b"", "part-1.csv": CSV})
     assert list_shards(bucket.uri) == ["part-1"]
 
 

@@ -112,7 +112,7 @@ def test_a_shard_that_contradicts_the_manifest_is_not_used(row_count):
 
 
 @pytest.mark.parametrize("changes_size", [False, True])
-def test_a_standby_with_other_content_invalidates_its_shard(changes_size):
+def test_a_standby_with_other_content_is_not_used(changes_size):
     class OtherCopy(Faults):
         def get_copy(self, worker, path, rows):
             other = replace(rows, labels=1 - rows.labels, byte_count=12_345 if changes_size else None)
@@ -121,8 +121,7 @@ def test_a_standby_with_other_content_invalidates_its_shard(changes_size):
     options = {"standby_shards": NAMES[:1], "sizes": declare_sizes(ROW_COUNT), "is_listed": False}
     result = Simulation().run_retrain(SHARDS, faults=OtherCopy(), **options)
     assert_optimal(result, SHARDS)
-    assert result.model.missing_shards == NAMES[:1]
-    assert f"workers '{NAMES[0]}' and '{NAMES[0]}-standby'" in result.outcome.shard_errors[NAMES[0]]
+    assert result.model.coverage == 1 and not result.count_read_bytes()[f"{NAMES[0]}-standby"]
 
 
 def test_a_shard_with_other_columns_is_declared_missing_or_fails_the_retrain():

@@ -24,11 +24,11 @@ def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_di
     listing = storage.list_window(assignment, first)
     holding = listing.snapshots["hour"].holding
     assert holding.is_marked
-    return [file.path for file in holding.files], listing.repeated_listings
+    return [file.path for file in holding.files], listing.repeated_snapshots
 
 
 def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
-    assert list_after_deletion(tmp_path) == ([], {})
+    assert list_after_deletion(tmp_path) == ([], [])
 
 
 @pytest.mark.parametrize(
@@ -37,5 +37,5 @@ def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
     ids=["outage", "retention", "root"],
 )
 def test_other_listing_without_files_does_not_withdraw_loaded_rows(tmp_path, options):
-    expected = ["part/0.parquet"], {"hour": options.get("is_marked", True)}
+    expected = ["part/0.parquet"], ["hour"]
     assert list_after_deletion(tmp_path, **options) == expected

@@ -1,6 +1,7 @@
 """The layout of a data root: `<root>/<snapshot>/<shard>`, where a shard is one file or a directory of files."""
 
 import os
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -32,6 +33,7 @@ from detnewton.numerics.parallel import map_in_threads
 _MAX_EMPTY_STREAM_BYTES = 32
 _EMPTY_CHECKSUM_BYTES = 8
 """The size of Hadoop's `.NAME.crc` for an empty file."""
+_SPARK_PART_NAME = re.compile(r"part-([mr]-)?[0-9]{5}")
 _MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
 _REMOTE_THREAD_COUNT = 32
 
@@ -244,7 +246,8 @@ def _is_empty_partition(file: DataFile, checksums: DataFile | None) -> bool:
     """Return whether a CSV file was written without even a header, as by Spark 2, and was not truncated to that."""
     if not file.size:
         # An upload is atomic, and Hadoop writes `.crc` files only to a local file system.
-        return not file.is_local if checksums is None else checksums.size == _EMPTY_CHECKSUM_BYTES
+        is_spark_upload = not file.is_local and bool(_SPARK_PART_NAME.match(os.path.basename(file.path)))
+        return is_spark_upload if checksums is None else checksums.size == _EMPTY_CHECKSUM_BYTES
     with file.open_stream() as source:
         return not source.read(1)
 

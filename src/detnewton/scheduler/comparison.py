@@ -155,8 +155,11 @@ class SnapshotComparison:
         ]
 
     def _verify_shard(self, name: str) -> ShardVerdict:
-        copies = []
-        for worker, files in sorted(self._copies[name].items(), key=lambda item: item[0].name):
+        copies, holders = (
+            [],
+            {worker: list[FileEntry]() for worker in self._designated_workers[name]} | self._copies[name],
+        )
+        for worker, files in sorted(holders.items(), key=lambda item: item[0].name):
             reports = self.reports[worker].shards if worker in self.reports else None
             report = (reports or {}).get(name, _NO_REPORT)
             copies.append(ShardCopy(worker, files, report, self.get_listing_digest(worker)))

@@ -26,8 +26,10 @@ class ShardRegistry:
         """Those whose worker has listed the registered files in this attempt."""
         self._replaced_shards: set[str] = set()
         """Those whose worker lists other file versions, and has not hashed all of them."""
-        # Exact row counts would show a move.
-        self._needs_confirmation = len(catalog.shards) > 1 and any(shard.is_upper_bound for shard in catalog.shards)
+        self._is_rewritten = False
+        """Whether a shard has registered other files in this attempt, as during a compaction."""
+        self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
+        """If so, the row counts show any move or deletion."""
 
     def get_registration(self, shard: str) -> ShardRegistration | None:
         """Return the one that defines the shard's files, if any."""
@@ -43,7 +45,9 @@ class ShardRegistry:
                 self._replaced_shards.add(shard)
                 return
             self.registrations[shard] = listing
-            if self._needs_confirmation and (old is None or old.fingerprints != listing.fingerprints):
+            is_changed = old is None or old.fingerprints != listing.fingerprints
+            self._is_rewritten |= is_changed and shard in self._fixed_shards
+            if is_changed and len(self._catalog.shards) > 1 and not self.has_exact_sizes:
                 self.change_count += 1
                 self.expired_shards.discard(shard)
                 self.awaited_shards = self.registrations.keys() - self.expired_shards
@@ -64,9 +68,10 @@ class ShardRegistry:
         return SnapshotRegistration(self._catalog.snapshot, self._catalog.digest, self._stored)
 
     def _has_only_lost_files(self, shard: str, files: list[FileEntry], listing: ShardRegistration) -> bool:
-        """A file that is lost during the attempt stays in its list, unless another shard may have received its rows."""
+        """A file that is lost during the attempt stays in its list, unless another file may have received its rows."""
         expected = self.registrations[shard].fingerprints
-        if shard not in self._fixed_shards or shard in self.awaited_shards or self.get_registration(shard) is None:
+        is_confirmed = shard not in self.awaited_shards and self.get_registration(shard) is not None
+        if self._is_rewritten or not (is_confirmed and shard in self._fixed_shards):
             return False
         return (
             len(files) < len(expected)

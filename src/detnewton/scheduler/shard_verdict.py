@@ -100,11 +100,14 @@ class ShardVerifier:
             self._reject_open_copies(obstacle)
         has_hashes = bool(self._manifest) and len(verdict.expected_fingerprints) == len(self._manifest)
         designated = next((copy for copy in self._copies if copy.worker.is_designated), None)
-        if designated and designated.listing_digest and not (has_hashes or designated.worker in verdict.rejections):
+        is_listed = designated and designated.listing_digest and designated.worker not in verdict.rejections
+        if designated and designated.files and is_listed and not has_hashes:
             listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
             registry.record_listing(name, designated.files, listing)
         if registration := registry.get_registration(name):
             verdict.expected_fingerprints, verdict.lister = registration.fingerprints, registration.worker
+            if designated and is_listed and not registry.has_exact_sizes:
+                self._reject_deleted_files(designated)
         elif name in registry.expired_shards:
             self._reject_unconfirmed_shard(registry.registrations[name], designated)
         elif self._shard.is_upper_bound and not self._manifest:
@@ -164,17 +167,27 @@ class ShardVerifier:
             for copy, file in holders if cause else ():
                 self._reject_file(copy, file, cause)
 
+    def _reject_deleted_files(self, designated: ShardCopy) -> None:
+        """A marker declares a disk complete, so a standby's copy does not bring back what that disk lacks."""
+        paths = self._verdict.expected_fingerprints.keys() - {file.path for file in designated.files}
+        for copy, file in ((copy, file) for copy in self._copies for file in copy.files if file.path in paths):
+            cause = (
+                f"file {file.path} was deleted from the disk of worker {designated.worker.name!r}, which has the "
+                "marker; to use a standby's copy, delete that marker"
+            )
+            self._reject_file(copy, file, cause)
+
     def _reject_unconfirmed_shard(self, registration: ShardRegistration, designated: ShardCopy | None) -> None:
         self._reject_open_copies(
             f"shard {self._shard.shard!r}: worker {registration.worker!r} has not listed its files since another shard "
             "registered new ones, which may have the same rows"
         )
-        if designated and designated.worker.is_connected and designated.listing_digest:
+        if designated and designated.worker.is_connected and designated.files and designated.listing_digest:
             self._verdict.pending_workers.add(designated.worker)
 
     def _reject_unregistered_shard(self, designated: ShardCopy | None) -> None:
         """The designated worker's copies stay pending while it hashes them."""
-        if designated is None or not designated.worker.is_connected:
+        if designated is None or not (designated.worker.is_connected and designated.files):
             self._reject_open_copies(self._describe_unregistered_shard())
         elif not designated.listing_digest:
             subject = f"shard {self._shard.shard!r}: worker {designated.worker.name!r}"
@@ -187,7 +200,7 @@ class ShardVerifier:
     def _describe_unregistered_shard(self) -> str:
         return (
             f"shard {self._shard.shard!r}: its designated worker has not registered its files, so no copy can be "
-            "verified: start that worker, or designate another with `detnewton credential worker --role designated`"
+            "verified: start that worker with the files, or see `detnewton credential worker --role designated`"
         )
 
     def _compare_fingerprints(self, authority: str) -> ShardVerdict:
@@ -195,7 +208,9 @@ class ShardVerifier:
         for path, holders in self._group_open_copies().items():
             expected, is_verified, is_pending = verdict.expected_fingerprints.get(path, ""), False, False
             for copy, file in holders:
-                if _contradicts_fingerprint(copy, file, expected):
+                if verdict.lister and not expected:
+                    self._reject_file(copy, file, f"file {path} of worker {copy.worker.name!r} is not registered")
+                elif _contradicts_fingerprint(copy, file, expected):
                     self._reject_changed_file(copy, file, authority)
                 elif error := copy.report.errors.get(path):
                     self._reject_file(copy, file, error, path in copy.report.stalled_paths)

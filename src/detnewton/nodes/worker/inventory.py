@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.errors import DataUnavailableError, EmptyShardError, translate_read_errors
 from detnewton.data.feature_names import find_feature_names, select_schema_files
 from detnewton.data.listing import (
     EVERY_SITE,
@@ -102,7 +102,10 @@ class Storage:
                 return SnapshotListing()
             item = self._list_snapshot(name, digests)
             # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
-            if not (isinstance(item.error, DataUnavailableError) and name in previous.snapshots):
+            is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
+            # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
+            is_emptied = item.holding.is_marked and age == 0 and not digests
+            if not is_outage or is_emptied:
                 return item
             if previous.snapshots[name].holding.files:
                 repeated_snapshots.add(name)
@@ -138,7 +141,8 @@ class Storage:
             is_marked = has_marker(self.location, name, self.marker, site=site)
             files = list_snapshot_files(self.location, name, site=site, shard=shard)
         except DetnewtonError as error:
-            return SnapshotListing(Holding([], digest="none"), {}, error)
+            is_emptied = isinstance(error, EmptyShardError) and is_marked
+            return SnapshotListing(Holding([], is_emptied, "empty" if is_emptied else "none"), {}, error)
         if not self.is_private:  # The leader's listing has no inodes, because they may differ between mounts.
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}
