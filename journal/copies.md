@@ -64,3 +64,5 @@ One thread hashed the 1.03 GB in 0.34 to 0.39 s, with 0.23 to 0.28 CPU s. `manif
 - A change of a root file's permissions or links also alters its change time, and restarts a running retrain.
 - Change times are not part of the retrain id, because they differ between the replicas' copies of a root. So after a replacement that
   keeps the size and the modification time, a finished retrain is repeated only with a new manifest.
+
+[Shard registrations](shard-registrations.md) have since replaced the agreement among copies.

@@ -1,4 +1,4 @@
-# Rows that left an emptied or an exactly counted shard counted twice (partly open)
+# Rows that left an emptied or an exactly counted shard counted twice
 
 **Found by** a model that wrote none of the code, testing [the rule for deleted files](file-moved-to-late-shard-counts-twice.md). Release 0.3.0 has the first two.
 
@@ -54,3 +54,5 @@ A further tester broke the first version three times.
 A primary whose replaced disk has only the marker sends the same listing as one that was drained into a shard that compacted the files. The standby
 and the other shard send the same in both cases too. The first needs the standby's rows and the second must not have them, so the retrain waits.
 `test_standby_replaces_a_primary_whose_new_disk_has_only_the_marker` stays an expected failure. A manifest settles it.
+
+**Closed** by [shard registrations](shard-registrations.md): a standby's disk has no say, registrations outlast a failover, and deleting the marker hands a shard to its standby.

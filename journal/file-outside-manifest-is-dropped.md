@@ -1,4 +1,4 @@
-# Files that an outdated manifest lacked were dropped (partly open)
+# Files that an outdated manifest lacked were dropped
 
 **Found by** a model that wrote none of the code, testing the fix for [stale copies with other names](stale-copy-with-other-names-passes-manifest.md),
 which caused it. Late files arrived on a worker's disk after `manifest --write`, and 20,000 of 35,000 rows were published with coverage 1.
@@ -14,3 +14,5 @@ every listed file and more now stops all copies of the shard (`test_late_file_be
 It replaces the expectation of `test_unlisted_shard_has_exactly_the_manifests_paths` that such a worker is used.
 
 **Cost.** The remains of an earlier job must be deleted, as in release 0.3.0.
+
+**Closed** by [shard registrations](shard-registrations.md): no copy is used while the designated worker is connected and has not listed its disk.

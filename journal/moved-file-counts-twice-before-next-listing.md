@@ -1,4 +1,4 @@
-# A file that moved between two listings counted twice, or not at all (partly open)
+# A file that moved between two listings counted twice, or not at all
 
 **Found by** a model that wrote none of the code, testing the rules for repeated listings. Without a root, one file moved to a shard whose worker
 was paused. That worker resumed, and 30,000 of 27,000 rows were published before the source listed its disk again. My test showed the reverse too:
@@ -20,3 +20,5 @@ Asking only the primary missed the move if it then died, and compared its new li
 
 **Cost.** For such shards, a round trip and a listing in the first round (not measured). A worker that does not answer is awaited for 10 s, and then its
 listing stands, as that of a dead one does. `detnewton_rejections_total` counts the requests as `outdated_listing`.
+
+**Closed** by [shard registrations](shard-registrations.md): only designated workers are asked, and a shard whose worker does not answer is missing.

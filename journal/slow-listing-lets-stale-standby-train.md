@@ -1,4 +1,4 @@
-# A standby's stale copy was trained on while the primary was still listing its disk (partly open)
+# A standby's stale copy was trained on while the primary was still listing its disk
 
 **Found by** a model that wrote none of the code, testing the verification of copies. Without a root or a manifest, a primary whose listing
 took over 10 s was not compared with its standby, and the standby's other rows were published.
@@ -19,3 +19,5 @@ The test after that one, in `tests/coordinator/test_stale_standby.py`, is the ex
 
 **Cost.** Without a root or a manifest's hashes, a hung listing delays a retrain by 120 s instead of 10 s, if a standby or a pool could replace that worker.
 A tester measured that in every hour while one disk of a pool hangs. Remembering the timeout would hide a disk that has since become merely slow.
+
+**Closed** by [shard registrations](shard-registrations.md): a standby no longer defines a shard, whatever its primary does.

@@ -176,3 +176,12 @@ def test_marker_with_content_is_no_shard_although_the_manifest_lists_it(tmp_path
     config, settings = SnapshotSettings(root=str(tmp_path)), TrainingSettings().get_data_settings()
     catalog = SnapshotInspector(config, settings, "done.txt", {}, ()).inspect_snapshot("hour").catalog
     assert [shard.shard for shard in catalog.shards] == ["part-0"]
+
+
+def test_standby_loses_its_tasks_when_a_late_listing_shows_a_file_that_the_manifest_omits():
+    retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
+    retrain.set_files("standby", CURRENT)
+    assert (standby := retrain.advance_time().scheduler.workers["standby"]).primaries
+    retrain.set_files("s", CURRENT | {"s/late": "100:f"})
+    retrain.advance_time()
+    assert not standby.primaries

@@ -78,8 +78,10 @@ class PrivateDiskRetrain:
     def list_awaited_names(self):
         return sorted(self.members.copies.list_awaited_names(self.now))
 
-    def _send_listing(self, name, fingerprints, is_marked=True, is_repeated=False, report=None, shard_fingerprint=""):
-        shard, digest = next(iter(fingerprints), "s").partition("/")[0], str((fingerprints, is_marked))
+    def _send_listing(
+        self, name, fingerprints, is_marked=True, is_repeated=False, report=None, shard_fingerprint="", change_time=0
+    ):
+        shard, digest = next(iter(fingerprints), "s").partition("/")[0], str((fingerprints, is_marked, change_time))
         files = [
             FileEntry(0, shard, path, int(item.partition(":")[0]), False, item) for path, item in fingerprints.items()
         ]

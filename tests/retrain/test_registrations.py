@@ -91,7 +91,8 @@ def test_standby_replaces_a_primary_whose_new_disk_is_empty_unless_it_has_the_ma
     retrain = register_shard() if is_same_retrain else PrivateDiskRetrain(register_shard().stored)
     retrain.set_files("standby", CURRENT)
     retrain.set_files("s", {})
-    assert retrain.get_readers(30) == build_readers() and "delete that marker" in retrain.get_error()
+    assert retrain.get_readers() == build_readers()
+    assert ["delete that marker" in cause for cause in retrain.members.workers["standby"].rejected_copies[0].values()] == [True] * 2
     retrain.set_files("s", {}, is_marked=False)
     assert retrain.get_readers() == build_readers("standby")
 
@@ -156,7 +157,7 @@ def test_moved_file_is_planned_once_whichever_disk_is_listed_first(first_name):
 def test_no_row_counts_twice_under_random_moves_faults_and_failovers(seed):
     """A path names its rows. A move rewrites both shards, and the standbys receive the files at other times."""
     generator, owners = random.Random(seed), dict(zip("abcdef", ["s", "large"] * 3, strict=True))
-    retrain, checked_count = PrivateDiskRetrain(large_files=None), 0
+    retrain, checked_count, move_count = PrivateDiskRetrain(large_files=None), 0, 0
 
     def build_files(name):
         shard = name.removesuffix("+standby")
@@ -170,15 +171,16 @@ def test_no_row_counts_twice_under_random_moves_faults_and_failovers(seed):
             retrain = PrivateDiskRetrain(retrain.stored, large_files=None)
         elif action == "move":
             owners[generator.choice("cdef")] = generator.choice(["s", "large"])
+            move_count += 1
             for other in ("s", "large", name):
                 disks[other] = build_files(other)
-                retrain.set_files(other, disks[other], is_listed=False)
+                retrain.set_files(other, disks[other], is_listed=False, change_time=move_count)
         elif action == "kill":
             retrain.members.disconnect_worker(name)
         elif action == "pause":
             retrain.paused_workers ^= {name}
         elif name not in retrain.paused_workers:
-            retrain.set_files(name, disks[name])
+            retrain.set_files(name, disks[name], change_time=move_count)
         supervisor = retrain.advance_time(generator.choice([0.5, 3, 20]))
         if supervisor and not (retrain.members.needs_plan or retrain.list_awaited_names()):
             paths = [path.split("/") for path in supervisor.table.tables[0].file_splits]

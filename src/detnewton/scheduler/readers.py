@@ -152,6 +152,15 @@ class Readers:
         """Return those that are too large for a worker, and would fit one that may return."""
         return [i for i, item in self.failures.items() if 0 < item.required_memory_limit <= self.awaited_memory_limit]
 
+    def list_revoked_splits(self, worker: Worker) -> list[int]:
+        """Return its primaries in unlisted shards whose copies are rejected, for a cause that it may not see itself."""
+        indices = set[int]()
+        for age, files in worker.rejected_copies.items():
+            table, offset = self.table.tables[age], self.table.offsets[age]
+            splits = (index for file in files for index in table.file_splits.get(file.path, ()))
+            indices.update(offset + i for i in splits if not table.shards[table.records[i].shard_index].is_listed)
+        return sorted(filter(worker.primaries.__contains__, indices))
+
     def find_stalled_copy_splits(self) -> set[int]:
         """Return the splits with a copy on a usable worker whose verification waits for a stalled read."""
         indices = set[int]()

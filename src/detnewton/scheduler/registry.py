@@ -45,7 +45,8 @@ class ShardRegistry:
                 self._replaced_shards.add(shard)
                 return
             self.registrations[shard] = listing
-            is_changed = old is None or old.fingerprints != listing.fingerprints
+            # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
+            is_changed = old is None or old.fingerprints != listing.fingerprints or not self._is_confirmed(shard)
             self._is_rewritten |= is_changed and shard in self._fixed_shards
             if is_changed and len(self._catalog.shards) > 1 and not self.has_exact_sizes:
                 self.change_count += 1
@@ -67,11 +68,14 @@ class ShardRegistry:
         self._stored = dict(sorted(shards.items()))
         return SnapshotRegistration(self._catalog.snapshot, self._catalog.digest, self._stored)
 
+    def _is_confirmed(self, shard: str) -> bool:
+        return shard not in self.awaited_shards and shard not in self.expired_shards
+
     def _has_only_lost_files(self, shard: str, files: list[FileEntry], listing: ShardRegistration) -> bool:
         """A file that is lost during the attempt stays in its list, unless another file may have received its rows."""
         expected = self.registrations[shard].fingerprints
-        is_confirmed = shard not in self.awaited_shards and self.get_registration(shard) is not None
-        if self._is_rewritten or not (is_confirmed and shard in self._fixed_shards):
+        is_fixed = shard in self._fixed_shards and shard not in self._replaced_shards
+        if self._is_rewritten or not (is_fixed and self._is_confirmed(shard)):
             return False
         return (
             len(files) < len(expected)

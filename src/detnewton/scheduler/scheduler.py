@@ -122,6 +122,9 @@ class Scheduler:
     def update_worker(self, worker: Worker, now: float) -> None:
         """Take in a new inventory, or new verdicts on its copies."""
         self._queue.update_worker(worker)
+        for index in filter(self.is_uncovered.item, self.readers.list_revoked_splits(worker)):
+            self._remove_primary(index)
+            self._queue.add_splits([index])
         cached = self._find_cached_splits(worker).tolist() if worker.cached_keys and worker.is_usable else []
         self._add_primaries(worker, indices := list(filter(self._queue.is_queued.item, cached)), now)
         for index in indices:
@@ -138,6 +141,8 @@ class Scheduler:
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
         self._orphans |= {i: (w, cause) for i in orphans if (cause := _find_cause(w := self._primaries[i]))}
         orphans += self._list_overflow()
+        revoked = {index for worker in self.workers.values() for index in self.readers.list_revoked_splits(worker)}
+        orphans += sorted(revoked.difference(orphans))
         for index in orphans:
             self._remove_primary(index)
         self._queue.add_splits(orphans)

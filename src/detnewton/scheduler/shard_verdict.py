@@ -170,7 +170,7 @@ class ShardVerifier:
     def _reject_deleted_files(self, designated: ShardCopy) -> None:
         """A marker declares a disk complete, so a standby's copy does not bring back what that disk lacks."""
         paths = self._verdict.expected_fingerprints.keys() - {file.path for file in designated.files}
-        for copy, file in ((copy, file) for copy in self._copies for file in copy.files if file.path in paths):
+        for copy, file in ((item, entry) for item in self._copies for entry in item.files if entry.path in paths):
             cause = (
                 f"file {file.path} was deleted from the disk of worker {designated.worker.name!r}, which has the "
                 "marker; to use a standby's copy, delete that marker"
