@@ -13,3 +13,5 @@ for a site without files in the newest one. The gate then reports the absent sit
 
 **Cost.** Each retrain restarts once, after 5 s, until those snapshots have left the window. A site that only the workers' disks define
 is unknown for files that nobody reports, so its older snapshots are [skipped after 120 s](window-waits-for-expired-shards-of-older-snapshot.md).
+
+Since [shard registrations](shard-registrations.md), such a file has the site that loaded it, until the next failover.

@@ -189,12 +189,8 @@ def test_standby_with_other_content_is_refused(tmp_path, has_root):
         stack.enter_context(run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "copy"))
         wait_until(lambda: len(client.get_status().workers) == 2)
         status = client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
-        if has_root:  # The leader's copy shows which one is right.
-            assert status.state == "published", status.reason
-            assert compute_model_gap(client.get_model(), [path]) <= 1e-8
-        else:
-            assert status.state == "failed"
-            assert "standby" in status.reason and "shard-0" in status.reason
+        assert status.state == "published", status.reason
+        assert compute_model_gap(client.get_model(), [path]) <= 1e-8
 
 
 def test_cause_of_a_dropped_shard_is_in_the_result(tmp_path, start_cluster):
