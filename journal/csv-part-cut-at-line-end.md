@@ -20,3 +20,5 @@ The first lines of a CSV file are exactly the bytes that the same writer produce
 the bytes of Spark 2's empty partition, which has no header even if the other parts do. So the damaged directory equals a healthy one, and a
 reader that refuses the first refuses the second. An empty `_SUCCESS` adds nothing. The one that S3A's committers write is not read: as far
 as we know it lists names but no sizes, which we did not check against Hadoop. Two expected failures in `tests/data/test_known_issues.py` show both cases.
+
+An emptied remote part is now [refused unless it has a name of Spark](shard-registrations.md#damage-that-equals-healthy-data).

@@ -27,3 +27,5 @@ in `tests/coordinator/test_listing_evidence.py`. `test_half_written_first_snapsh
 
 **Cost.** One more listing of each directory of an unmarked snapshot, and of `train`'s input. Not measured. A cluster needs a
 `_SUCCESS` file to train on a deliberate sample of files whose names state a count.
+
+A deployment now [waits for the first snapshot's marker](shard-registrations.md#damage-that-equals-healthy-data). The limit remains for `cluster up` and `train`.

@@ -1,24 +1,11 @@
 """Open bugs of the choice and the reading of a retrain's files."""
 
-from contextlib import suppress
 
 import numpy as np
 
-from detnewton.config.coordinator import SnapshotSettings
-from detnewton.data.errors import DataUnavailableError
 from tests.coordinator.test_authority import write_snapshot
-from tests.coordinator.test_snapshots import create_files, run_listing
 from tests.support.deployment import run_deployment
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until
-
-
-@expect_known_issue("a finished snapshot of three files looks the same")
-def test_half_written_first_snapshot_is_incomplete(tmp_path):
-    create_files(tmp_path / "hour-1", *(f"part-{index:05}.parquet" for index in range(3)))
-    with suppress(DataUnavailableError):
-        run_listing(SnapshotSettings(root=str(tmp_path), require_marker=False))
-        check_expectation(False, "3 of 8 files were accepted as the whole snapshot")
 
 
 def test_shard_with_few_nanosecond_timestamps_is_trained_on(tmp_path):

@@ -86,7 +86,8 @@ def test_etag_identifies_a_remote_file_although_the_first_sites_root_is_local(tm
 def test_snapshot_with_a_running_job_waits_for_its_marker(tmp_path, name):
     create_files(tmp_path / "hour-1", "k=1/j=2/a.parquet", "k=1/j=2/.a.parquet.crc")
     config, trusting = (
-        SnapshotSettings(root=str(tmp_path), require_marker=False, trust_listing=b) for b in (False, True)
+        SnapshotSettings(root=str(tmp_path), require_marker=False, trust_first_snapshot=True, trust_listing=b)
+        for b in (False, True)
     )
     assert list(describe_shards(config)) == list(describe_shards(trusting)) == ["k=1"]
     create_files(tmp_path / "hour-1", name)
@@ -102,21 +103,25 @@ def test_remains_of_finished_jobs_are_no_staging_entries(tmp_path):
     create_files(tmp_path / "hour-1", "a.tsv", ".a.tsv.sha256", ".a.tsv.backup", "k=2/_SUCCESS", ".old/_temporary/0")
     (tmp_path / "hour-1/_impala_insert_staging").mkdir()
     for trust_listing in False, True:
-        config = SnapshotSettings(root=str(tmp_path), require_marker=False, trust_listing=trust_listing)
+        config = SnapshotSettings(
+            root=str(tmp_path), require_marker=False, trust_first_snapshot=True, trust_listing=trust_listing
+        )
         assert list(describe_shards(config)) == ["a"]
 
 
 @pytest.mark.parametrize("suffix", ["crc32c", "blake2", "blake3", "xxh128", "xxhash", "SHA256", "digest"])
 def test_checksum_file_is_no_staging_entry(tmp_path, suffix):
     create_files(tmp_path / "hour-1", "a.feather", f".a.feather.{suffix}")
-    assert list(describe_shards(SnapshotSettings(root=str(tmp_path), require_marker=False))) == ["a"]
+    assert list(
+        describe_shards(SnapshotSettings(root=str(tmp_path), require_marker=False, trust_first_snapshot=True))
+    ) == ["a"]
 
 
 def test_staging_entry_is_found_in_a_site_root_without_files(tmp_path):
     create_files(tmp_path, "eu/hour-1/a.parquet", "us/hour-1/_temporary/0/a.parquet")
     site_roots = {site: str(tmp_path / site) for site in ("eu", "us")}
     with pytest.raises(DataUnavailableError, match="still being written"):
-        run_listing(SnapshotSettings(site_roots=site_roots, require_marker=False))
+        run_listing(SnapshotSettings(site_roots=site_roots, require_marker=False, trust_first_snapshot=True))
 
 
 def test_shards_worker_applies_commit_markers_and_refuses_a_tables_log(tmp_path):
@@ -169,7 +174,7 @@ def test_train_window_accepts_marked_snapshots_with_manifests_for_another_weight
 @pytest.mark.parametrize("first_index", [0, 1])
 def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, form, first_index):
     *names, last_name = (form.format(first_index + index) for index in range(4))
-    config = SnapshotSettings(root=str(tmp_path), require_marker=False)
+    config = SnapshotSettings(root=str(tmp_path), require_marker=False, trust_first_snapshot=True)
     create_files(tmp_path / "hour-1", *names, "week-53-of-52.parquet")
     with pytest.raises(DataUnavailableError, match="has 3 of the 4 files"):
         run_listing(config)
@@ -179,3 +184,14 @@ def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, 
     (tmp_path / "hour-1/_SUCCESS").unlink()
     create_files(tmp_path / "hour-1", last_name)
     assert len(describe_shards(config)) == 5
+
+
+def test_half_written_first_snapshot_is_incomplete(tmp_path):
+    config, names = SnapshotSettings(root=str(tmp_path), require_marker=False), [f"{name}.parquet" for name in "abc"]
+    create_files(tmp_path / "hour-1", *names)
+    with pytest.raises(DataUnavailableError, match="trust_first_snapshot"):
+        run_listing(config)
+    create_files(tmp_path / "hour-2", *names)
+    assert len(run_listing(config, "hour-2", window=2).snapshots) == 2
+    create_files(tmp_path / "hour-1", "_SUCCESS")
+    assert len(describe_shards(config)) == 3

@@ -110,7 +110,7 @@ def test_stale_manifest_is_no_evidence_and_hides_no_shard(tmp_path, is_stored):
 
 
 def test_without_require_marker_a_snapshot_must_have_the_shards_of_its_predecessors(tmp_path):
-    config = SnapshotSettings(root=str(tmp_path), require_marker=False)
+    config = SnapshotSettings(root=str(tmp_path), require_marker=False, trust_first_snapshot=True)
     with pytest.raises(FirstSnapshotAbsentError):
         run_listing(config)
     create_files(tmp_path / "hour-1", "a.parquet", "b/0.parquet", "b/1.parquet")

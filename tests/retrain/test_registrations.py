@@ -92,7 +92,9 @@ def test_standby_replaces_a_primary_whose_new_disk_is_empty_unless_it_has_the_ma
     retrain.set_files("standby", CURRENT)
     retrain.set_files("s", {})
     assert retrain.get_readers() == build_readers()
-    assert ["delete that marker" in cause for cause in retrain.members.workers["standby"].rejected_copies[0].values()] == [True] * 2
+    assert [
+        "delete that marker" in cause for cause in retrain.members.workers["standby"].rejected_copies[0].values()
+    ] == [True] * 2
     retrain.set_files("s", {}, is_marked=False)
     assert retrain.get_readers() == build_readers("standby")
 

@@ -119,7 +119,9 @@ def build_config(
             for index in range(topology.site_count * topology.relays_per_site)
         ),
         snapshots=SnapshotSettings(
-            root=None if "site_roots" in topology.overrides.get("snapshots", {}) else data_root, require_marker=False
+            root=None if "site_roots" in topology.overrides.get("snapshots", {}) else data_root,
+            require_marker=False,
+            trust_first_snapshot=True,
         ),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,

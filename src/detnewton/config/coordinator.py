@@ -66,6 +66,9 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     require_marker: bool = True
     """Without `shards` or a manifest, take the files present for the whole snapshot only once it has a marker.
     If false, it suffices that they include every shard of the preceding snapshots."""
+    trust_first_snapshot: bool = False
+    """Without `require_marker`, take a snapshot that has no predecessor as complete. `cluster up` sets this, so that
+    plain files need no marker. A deployment would train on a half-written one. See journal/shard-registrations.md"""
     trust_listing: bool = False
     """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
     independent_windows: bool = False

@@ -163,7 +163,12 @@ class SnapshotInspector:
         self._known = known
 
     def inspect_snapshot(
-        self, name: str, sent_manifest: Sequence[ManifestEntry] = (), *, requires_listing: bool = False
+        self,
+        name: str,
+        sent_manifest: Sequence[ManifestEntry] = (),
+        *,
+        requires_listing: bool = False,
+        is_newest: bool = True,
     ) -> Snapshot:
         """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
         config = self._config
@@ -203,7 +208,7 @@ class SnapshotInspector:
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
         if not is_marked:
             entries = self._select_complete_files(
-                name, files, manifest if has_whole_manifest else (), bool(sent_manifest)
+                name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
             )
         shards = self._build_expectations(entries, manifest, not sent_manifest)
         if config.trust_listing:
@@ -256,7 +261,7 @@ class SnapshotInspector:
         return {prefix: file for prefix, uri in uris.items() if (file := read_manifest_file(uri)) is not None}
 
     def _select_complete_files(
-        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool
+        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool, is_newest: bool
     ) -> Sequence[FileEntry]:
         """Return the files of the shards that are evidently complete in a snapshot without a marker.
 
@@ -268,7 +273,12 @@ class SnapshotInspector:
                 raise IncompleteSnapshotError(_describe_staging(name, staging_path))
             if not manifest:
                 _check_numbered_files(name, files.entries)
-            self._compare_with_predecessors(name, files, manifest)
+            has_predecessor = self._compare_with_predecessors(name, files, manifest)
+            if is_newest and not (has_predecessor or manifest or config.trust_first_snapshot):
+                raise IncompleteSnapshotError(
+                    f"{problem}, and no earlier snapshot shows how many files to expect; write it after the last file, "
+                    "or set snapshots.trust_first_snapshot"
+                )
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
         if not expected_shards or not (files.entries or manifest):
@@ -291,13 +301,15 @@ class SnapshotInspector:
             )
         return [entry for entry in files.entries if entry.shard not in directory_shards]
 
-    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> None:
-        """Raise `IncompleteSnapshotError` if a shard has fewer files than in an earlier snapshot."""
+    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> bool:
+        """Return whether any has files. Raise `IncompleteSnapshotError` if a shard has fewer files than in one."""
+        has_predecessor = False
         file_counts = Counter(entry.shard for entry in files.entries)
         awaited_shards = {entry.shard for entry in manifest} - file_counts.keys()
         expected_counts: Counter[str] = Counter()
         for predecessor in islice(self._iterate_predecessors(name, files), COMPARED_SNAPSHOT_COUNT):
             counts = Counter(entry.shard for entry in self._list_valid_files(predecessor).entries)
+            has_predecessor |= bool(counts)
             # If every snapshot has its own file names, only their number can be compared.
             if counts.total() > file_counts.total() or not counts.keys().isdisjoint(file_counts):
                 expected_counts |= counts
@@ -310,6 +322,7 @@ class SnapshotInspector:
                 f"snapshot {name!r} lacks files of {len(lacking)} of the {len(expected_counts)} shards that earlier "
                 f"snapshots have (first: {lacking[0]!r}); if it is complete, write its {SUCCESS_MARKER} file"
             )
+        return has_predecessor
 
     def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
         """Yield the snapshots with older names, then the siblings of other forms that were written earlier."""

@@ -90,7 +90,9 @@ def list_window(
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
             else:
-                snapshot = inspector.inspect_snapshot(name, requires_listing=bool(newest.files.entries))
+                snapshot = inspector.inspect_snapshot(
+                    name, requires_listing=bool(newest.files.entries), is_newest=False
+                )
         except (DataUnavailableError, InputError) as error:
             if is_persistent_error(error) or isinstance(error, IncompleteSnapshotError | InputError):
                 return str(error)
