@@ -72,6 +72,10 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     """Accept the snapshot although a newer one is published or queued, and let its model replace the newer one."""
     allow_label_change: bool = False
     """Accept a `label` other than that of the published model or of a queued retrain."""
+    snapshot_pattern: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
+    """The format of the series' names, which orders them: `strftime` directives, and `%N` for a counter."""
+    logical_time: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+    """The snapshot's Unix time or counter, if its name does not state it."""
 
 
 class RetrainCreated(msgspec.Struct, frozen=True):
@@ -147,8 +151,10 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     replaced_by: int | None = None
     """Set if `state` is `published` but the model is no longer in service: the version that is."""
     follow_up_id: str | None = None
-    """If this retrain left data out: the retrain that has repeated it."""
+    """Equal to `id` if this attempt repeats one that left data out."""
     slowest_worker: SlowestWorker | None = None
+    logical_time: int | None = None
+    """Of the snapshot: Unix seconds or a counter. None if nothing orders it, or once the record has expired."""
 
 
 class RetrainList(msgspec.Struct, frozen=True):
@@ -326,5 +332,7 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     latest_version: int | None
     revision: int | None = None
     """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
-    schedule_revision: int = 0
-    """The revision of the last change of a schedule that this replica's archive has copied."""
+    sequence_number: int = 0
+    """Of the last commit, with or without a version, that this replica has stored."""
+    cluster_id: str | None = None
+    """Changed by a restore. None while the replica has stored no commit."""
