@@ -49,8 +49,10 @@ class Deployment(contextlib.ExitStack):
                 run_command("credential", "worker", *self._config, *credentials[1], "--shard", "part").returncode == 0
             )
         self._replica = self._start_node("coordinator", "--name", "replica-0")
-        for index, credential in enumerate(credentials):
+        self.workers = [
             self._start_node("worker", *credential, "--data-directory", self.directory / f"disk-{index}")
+            for index, credential in enumerate(credentials)
+        ]
         token = (self.directory / "credentials/operator.token").read_text().strip()
         ca_file = str(self.directory / "credentials/ca.crt")
         self.client = Client([f"https://{address}"], token, ca_file=ca_file, timeout_seconds=120)
@@ -111,7 +113,9 @@ class Deployment(contextlib.ExitStack):
         return process
 
     def _wait_for_workers(self):
-        wait_until(lambda: sum(worker.state == "connected" for worker in self.client.get_status().workers) == 2)
+        wait_until(
+            lambda: sum(worker.state == "connected" for worker in self.client.get_status().workers) == len(self.workers)
+        )
 
 
 @pytest.mark.parametrize("authority", ["root", "root_and_manifest", "manifest", "agreement"])
@@ -141,3 +145,14 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
         "audit", "--state-directory", load_config(tmp_path / "deployment.toml").coordinators[0].data_directory
     )
     assert result.returncode == 0, result.stderr
+
+
+def test_registration_outlasts_its_worker_and_the_leader(tmp_path):
+    with Deployment(tmp_path, "standby", "agreement") as deployment:
+        deployment.start_nodes()
+        assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
+        deployment.workers[0].kill()
+        deployment.workers.pop(0).wait()
+        deployment.replace_leader()
+        status = deployment.client.wait_for_retrain(deployment.submit_retrain(1), timeout_seconds=90)
+        assert status.state == "published" and deployment.check_model(status.version).coverage == 1

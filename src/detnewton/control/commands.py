@@ -6,7 +6,8 @@ import msgspec
 
 from detnewton.api import ForgetRequest, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.control.state import FileSet, Retrain, Sampling, TrainingRequest
+from detnewton.control.state import FileSet, Retrain, Sampling, SnapshotId, TrainingRequest
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
 from detnewton.verdicts.ledger import Verdict
 
@@ -163,6 +164,12 @@ class UpdateWorkers(msgspec.Struct, frozen=True):
     connected: list[WorkerStatus]
 
 
+class RegisterShards(msgspec.Struct, frozen=True):
+    registrations: list[SnapshotRegistration]
+    newest_snapshot: SnapshotId
+    """Its stored registration is replaced. That of an older snapshot, whose time is unknown, is only deleted."""
+
+
 class ForgetWorkers(ClientCommand, frozen=True):
     selection: ForgetRequest
 
@@ -182,5 +189,6 @@ Command = (
     | StartFollowUp
     | EndScheduledRetrains
     | UpdateWorkers
+    | RegisterShards
     | RestoreCluster
 )

@@ -6,7 +6,15 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from detnewton.control.state import ClusterState, ExpectedWorker, ModelRecord, Retrain, SnapshotId, TrainingRequest
+from detnewton.control.state import (
+    ClusterState,
+    ExpectedWorker,
+    ModelRecord,
+    Retrain,
+    SnapshotId,
+    StoredRegistration,
+    TrainingRequest,
+)
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import TrainingSettings
@@ -24,9 +32,10 @@ def encode_document(value: object) -> bytes:
 
 def _divide_state(state: ClusterState) -> dict[str, object]:
     return {
-        "cluster": replace(state, models={}, retrains={}, workers={}, aliases={}),
+        "cluster": replace(state, models={}, retrains={}, workers={}, registrations={}, aliases={}),
         "workers": state.workers,
         "aliases": state.aliases,
+        **{f"registrations/{name}": item for name, item in state.registrations.items()},
         **{f"models/{name}": model for name, model in state.models.items()},
         **{f"retrains/{key}": retrain for key, retrain in state.retrains.items()},
         **{f"requests/{key}": retrain.request for key, retrain in state.retrains.items()},
@@ -76,6 +85,9 @@ class StateDecoder:
             workers=decode_document("workers", dict[str, ExpectedWorker]),
             aliases=decode_document("aliases", dict[str, str]),
             models={key: decode_document(f"models/{key}", ModelRecord) for key in list_keys("models/")},
+            registrations={
+                key: decode_document(f"registrations/{key}", StoredRegistration) for key in list_keys("registrations/")
+            },
             retrains={key: decode_retrain(key) for key in list_keys("retrains/")},
         )
         self._documents, self._values = documents, values

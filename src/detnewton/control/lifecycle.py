@@ -27,6 +27,7 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
     revision = max(draft.state.revision + 1, int(draft.now * REVISIONS_PER_SECOND))
     draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
+    draft.update_cluster(registrations={})  # Corrections may have been registered since the backup.
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication
         if publication and publication.retrain_id in (source.retrain_id, draft.state.aliases.get(source.retrain_id)):

@@ -10,6 +10,7 @@ import msgspec
 from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.model import Model
@@ -236,6 +237,13 @@ class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
     disconnect_revision: int = 0
 
 
+class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
+    value: SnapshotRegistration
+    time: LogicalTime | None
+    number: int
+    """It increases with each write. The lowest expires first."""
+
+
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     cluster_id: str | None = None
     revision: int = 0
@@ -247,6 +255,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     models: dict[str, ModelRecord] = {}
     retrains: dict[str, Retrain] = {}
     workers: dict[str, ExpectedWorker] = {}
+    registrations: dict[str, StoredRegistration] = {}
+    """By snapshot name."""
     aliases: dict[str, str] = {}
     """From each imported retrain id to the id that stands for it, which may be an alias too. They never change."""
 

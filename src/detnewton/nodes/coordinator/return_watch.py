@@ -3,6 +3,7 @@
 import time
 
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
+from detnewton.control.registrations import find_registrations
 from detnewton.control.state import Retrain
 from detnewton.nodes.coordinator.driver import MachineDriver
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
@@ -33,6 +34,7 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
         spec=build_attempt_spec(partial, files.listing),
         window=window,
         epoch=term.epoch,
+        registrations=find_registrations(term.state, partial.request.snapshot),
         age_seconds=time.time() - partial.attempt.submitted_at,
         attempt=0,
         published_model=published.decode_model(),

@@ -18,8 +18,9 @@ from detnewton.concurrency.tasks import (
     wait_for_event,
     wait_for_first,
 )
-from detnewton.control.commands import FailAttempt, SkipSnapshots
+from detnewton.control.commands import FailAttempt, RegisterShards, SkipSnapshots
 from detnewton.control.planning import Activity, Observations, plan_commands
+from detnewton.control.registrations import find_registrations
 from detnewton.control.snapshots import find_failures, find_rate_conflicts
 from detnewton.control.state import Origin, Retrain
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
@@ -101,18 +102,24 @@ class RetrainRunner:
                         continue
                     if decision is None and await wait_for_event(self._driver.has_decision, TIMER_SECONDS):
                         decision = self._driver.take_decision()
+                    await self._save_registrations()
                     if isinstance(decision, Finish):
                         if self.is_renewing:
                             return
                         await self._save_outcome(decision.outcome, files)
                     elif decision is not None and await self._commit_round(decision, files):
                         decision = None
+                await self._save_registrations()
                 await self._save_silence()
             except UnfitSnapshotsError as error:
                 assert files.listing is not None
                 await self._skip_snapshots(files.listing, error)
             except InputError as error:
                 await self._save_input_error(error)
+
+    async def _save_registrations(self) -> None:
+        if registrations := self._driver.take_registrations():
+            await self._term.execute_command(RegisterShards(registrations, self.retrain.request.snapshot))
 
     def _observe_change(self) -> Observations | None:
         """Return the observations that end this run: other files, or a delay that makes it yield."""
@@ -172,6 +179,7 @@ class RetrainRunner:
                 spec=build_attempt_spec(retrain, files.listing),
                 window=window,
                 epoch=term.epoch,
+                registrations=find_registrations(term.state, request.snapshot),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
                 review_context=context,

@@ -51,8 +51,6 @@ class FileListing:
     entries: Sequence[FileEntry] = ()
     identities: bytes = encode_array([])
     """The encoded path, size and version of each file."""
-    legacy_identities: bytes = identities
-    """With the modification time as the version, as in format version 2."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
     end_time_ns: int = 0
@@ -66,18 +64,9 @@ class Snapshot:
     """Unlike the catalog, it includes the files of shards that may be incomplete."""
     identity: bytes
     """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
-    legacy_identity: bytes
     is_marked: bool
     manifest_digest: str
     """Of the sent manifest, or of the content of the stored ones."""
-
-
-def remove_manifest(snapshot: Snapshot) -> bytes:
-    """Return `snapshot.identity` as it is without a stored manifest, unless only that describes some shard."""
-    if not (snapshot.files.entries and all(shard.files for shard in snapshot.catalog.shards)):
-        return snapshot.identity
-    prefix, file_identities, _ = snapshot.identity.partition(snapshot.files.identities)
-    return prefix + file_identities + encode_array([])
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -198,14 +187,14 @@ class SnapshotInspector:
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
-            identities = legacy_identities = encode_array(
-                (entry.path, entry.byte_count, file.modification_time_ns) for entry, file in files.items()
+            is_local = all(file.is_local for file in files.values())
+            identities = encode_array(
+                (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
+                for entry, file in files.items()
             )
-            if not all(file.is_local for file in files.values()):
-                identities = encode_array((entry.path, entry.byte_count, entry.version) for entry in files)
             times_ns = [file.modification_time_ns or 0 for file in files.values()]
             start_time_ns, end_time_ns = min(times_ns, default=math.inf), max(times_ns, default=0)
-            self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns, end_time_ns)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, end_time_ns)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -407,9 +396,7 @@ def _build_snapshot(
 ) -> Snapshot:
     prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
     suffix = encode_array(stored_manifest)
-    identity = legacy_identity = b"".join([prefix, files.identities, suffix])
-    if files.legacy_identities is not files.identities:
-        legacy_identity = b"".join([prefix, files.legacy_identities, suffix])
+    identity = b"".join([prefix, files.identities, suffix])
     digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
     catalog = Catalog(
         snapshot=name,
@@ -418,4 +405,4 @@ def _build_snapshot(
         site_digests=compute_site_digests(files.entries),
         change_digests=compute_site_digests(files.entries, compute_change_digest),
     )
-    return Snapshot(catalog, files, identity, legacy_identity, is_marked, manifest_digest)
+    return Snapshot(catalog, files, identity, is_marked, manifest_digest)
