@@ -167,6 +167,8 @@ class World:
             case commands.SetSchedule(settings=settings):
                 require_invariant("schedule", not settings.enabled or sent_at > (self.pause_step or 0))
                 self.pause_step = None if settings.enabled else self.pause_step or self.step
+                if not settings.enabled and any(r.attempt.origin is Origin.SCHEDULE for r in before.list_unfinished()):
+                    self.fired_count -= 1  # The due time of a retrain that a pause ends fires again.
 
     def _raise_watermark(self, step):
         self.decision_step = max(self.decision_step, step)

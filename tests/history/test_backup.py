@@ -5,7 +5,6 @@ import pytest
 
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
@@ -111,7 +110,7 @@ async def test_backup_takes_a_corrupt_file_from_another_replica_or_fails(deploym
     for replica in replicas[:2]:
         flip_byte(replica.index.blobs.get_path(commits[0].record_digest))
         flip_byte(replica.index.get_entry_path(2))
-    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 6
+    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 6 + 1  # With the root.
     flip_byte(replicas[2].index.blobs.get_path(commits[0].record_digest))
     with pytest.raises(CorruptFileError, match="version 1"):
         create_backup(tmp_path / "cluster", tmp_path / "failed")
@@ -130,7 +129,7 @@ async def test_restored_model_keeps_its_origin(deployment, start_replicas, tmp_p
     (replica,) = await start_replicas(1, name="restored")
     published = await replica.log.read_channel(Channel.PUBLISHED)
     assert (await describe_version(replica.log, published)).origin == origin
-    assert describe_published_model(replica.log, "default").is_republished == bool(source_version)
+    assert published.is_operator_choice == bool(source_version)
 
 
 @pytest.mark.usefixtures("deployment")

@@ -39,6 +39,8 @@ class CsvDialect(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The other character then separates thousands. By default each column's own cells decide."""
     encoding: str | UnsetType = UNSET
     """Of a file without a byte order mark; UTF-8 by default."""
+    escapes: Literal["none", "quoted", "all"] | UnsetType = UNSET
+    """The fields in which a backslash is an escape character. By default the file must show it."""
 
     def __post_init__(self) -> None:
         if self.delimiter is not UNSET and not _DELIMITER.fullmatch(self.delimiter):
@@ -75,6 +77,8 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """With "indicator", a null or NaN cell becomes 0 and sets an indicator feature."""
     categorical: tuple[str, ...] = ()
     """Names or glob patterns of the selected columns that are one-hot encoded."""
+    segments: tuple[str, ...] | UnsetType = UNSET
+    """Columns whose clicks the release gate checks by value. They are features only if another setting names them."""
 
     @property
     def needs_encoding(self) -> bool:
