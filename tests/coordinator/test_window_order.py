@@ -21,7 +21,7 @@ def create_snapshots(root, names):
 
 def list_series(root, name, window_size, **fields):
     spec = RetrainSpec(snapshot=name, manifest=[], settings=TrainingSettings(window=window_size), **fields)
-    return list_window(SnapshotSettings(root=str(root), require_marker=False), spec)
+    return list_window(SnapshotSettings(root=str(root), require_marker=False, trust_first_snapshot=True), spec)
 
 
 def list_train_window(root, name, window_size, snapshot_pattern=None):
