@@ -69,8 +69,8 @@ def test_damaged_shard_with_half_the_data_is_never_left_out(tmp_path, start_clus
         (tmp_path / f"data/{name}/_SUCCESS").touch()
     bounds = [f"--set=snapshots.max_shard_{key}={bound}" for key in ("rows", "weight") if bound]
     client = start_cluster(tmp_path / "data", "--weight", "weight", *bounds, *pool_options, replica_count=1).client
-    for name in DAMAGES:
-        status = wait_for_verdict(client, client.submit_retrain(name))
+    for logical_time, name in enumerate(DAMAGES, 1):
+        status = wait_for_verdict(client, client.submit_retrain(name, logical_time=logical_time))
         assert status.state in ("failed", "delayed"), name
         assert "large" in status.reason, name
     assert client.get_status().latest_version is None
