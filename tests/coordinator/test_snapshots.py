@@ -16,6 +16,7 @@ from detnewton.data.manifest import write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator.listing import identify_files
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.window import list_window
 from detnewton.verdicts.ledger import Verdict
@@ -128,21 +129,21 @@ def test_without_require_marker_a_snapshot_must_have_the_shards_of_its_predecess
     assert describe_shards(config, "hour-3")["b"] == (1, "<=", None)
 
 
-def test_id_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_path):
+def test_digest_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_path):
     directory, config = tmp_path / "hour-1", SnapshotSettings(root=str(tmp_path))
     create_files(directory, "a/0.parquet")
     write_manifest(str(directory), DataSettings(), create_entries("a"))
 
-    def compute_id(name, content, seconds):
+    def compute_digest(name, content, seconds):
         path = next((directory / "a").iterdir()).rename(directory / "a" / name)
         path.write_bytes(content)
         os.utime(path, (seconds, seconds))
-        return run_listing(config).spec.compute_id()
+        return identify_files(run_listing(config)).digest
 
     states = [("0.parquet", b"1", 5), ("1.parquet", b"1", 5), ("0.parquet", b"12", 5), ("0.parquet", b"1", 6)]
-    retrain_ids = [compute_id(*state) for state in states]
-    assert len(set(retrain_ids)) == len(states)
-    assert compute_id(*states[0]) == retrain_ids[0]
+    digests = [compute_digest(*state) for state in states]
+    assert len(set(digests)) == len(states)
+    assert compute_digest(*states[0]) == digests[0]
 
 
 def test_stored_spec_does_not_grow_with_the_file_count(tmp_path):
@@ -162,9 +163,9 @@ def test_window_takes_the_complete_snapshots_before_the_named_one(tmp_path):
     assert get_names(three) == [names[4], names[2], names[1]]
     assert get_names(longest) == [*get_names(three), names[0]]
     assert list(three.skipped_snapshots) == [names[3]]
-    assert single.spec.listing_digest == three.spec.listing_digest
+    assert identify_files(single).snapshot_key == identify_files(three).snapshot_key
     create_files(tmp_path / names[1], "part-1.parquet")
-    assert run_listing(config, names[4], window=3).spec.compute_id() != three.spec.compute_id()
+    assert identify_files(run_listing(config, names[4], window=3)).digest != identify_files(three).digest
 
 
 def create_hours(root, count):
@@ -177,9 +178,9 @@ def create_hours(root, count):
 def test_digests_of_local_files_are_stable(tmp_path):
     config = create_hours(tmp_path, 3)
     write_manifest(str(tmp_path / "hour-1"), DataSettings(), create_entries("a"))
-    spec = run_listing(config, "hour-2", window=2).spec
-    assert spec.listing_digest == "bf857ba2e9b8f06607a2422967dcf10c"
-    assert spec.window_digest == "d29359a2c8c184f5dfce61b25a41fac0"
+    newest, older = run_listing(config, "hour-2", window=2).snapshots
+    assert newest.catalog.digest == "bf857ba2e9b8f06607a2422967dcf10c"
+    assert older.catalog.digest == "d29359a2c8c184f5dfce61b25a41fac0"
 
 
 def test_every_skipped_snapshot_has_its_cause(tmp_path):
