@@ -49,8 +49,10 @@ class Deployment(contextlib.ExitStack):
                 run_command("credential", "worker", *self._config, *credentials[1], "--shard", "part").returncode == 0
             )
         self._replica = self._start_node("coordinator", "--name", "replica-0")
-        for index, credential in enumerate(credentials):
+        self.workers = [
             self._start_node("worker", *credential, "--data-directory", self.directory / f"disk-{index}")
+            for index, credential in enumerate(credentials)
+        ]
         token = (self.directory / "credentials/operator.token").read_text().strip()
         ca_file = str(self.directory / "credentials/ca.crt")
         self.client = Client([f"https://{address}"], token, ca_file=ca_file, timeout_seconds=120)
@@ -63,9 +65,11 @@ class Deployment(contextlib.ExitStack):
         self._wait_for_workers()
 
     def change_copy(self, generator):
-        """Where agreement is the authority, one disk's copy of each file stays valid, so the right rows are known."""
+        """Without a root or hashes, the designated worker's disk or one of a pool's copies stays valid."""
         index = generator.randrange(FILE_COUNT // 3)
         disk = index % 2 if self._authority == "agreement" else generator.randrange(2)
+        if (self._layout, self._authority) == ("standby", "agreement"):
+            disk = 1
         name, action = (
             f"part/{index}.parquet",
             generator.choice(["change", "overwrite", "truncate", "delete", "repair"]),
@@ -109,7 +113,9 @@ class Deployment(contextlib.ExitStack):
         return process
 
     def _wait_for_workers(self):
-        wait_until(lambda: sum(worker.state == "connected" for worker in self.client.get_status().workers) == 2)
+        wait_until(
+            lambda: sum(worker.state == "connected" for worker in self.client.get_status().workers) == len(self.workers)
+        )
 
 
 @pytest.mark.parametrize("authority", ["root", "root_and_manifest", "manifest", "agreement"])
@@ -125,19 +131,28 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
                 if index == submission_index:
                     retrain_id = deployment.submit_retrain(number)
                 if index == failover_index and number == 1:
-                    if authority == "agreement":  # The first holder to reconnect would be its own authority.
+                    if (layout, authority) == ("pool", "agreement"):  # A sole stale copy would match the manifest.
                         deployment.repair_copies()
                     deployment.replace_leader()
                 time.sleep(generator.expovariate(20))
             deployment.repair_copies()
             status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
-            if status.state == "published":
-                deployment.check_model(status.version)
-            else:
-                assert authority == "agreement" and "have different" in status.reason, status.reason
+            assert status.state == "published", status.reason
+            deployment.check_model(status.version)
         status = deployment.client.wait_for_retrain(deployment.submit_retrain(RETRAIN_COUNT), timeout_seconds=90)
         assert status.state == "published" and deployment.check_model(status.version).coverage == 1
     result = run_command(
         "audit", "--state-directory", load_config(tmp_path / "deployment.toml").coordinators[0].data_directory
     )
     assert result.returncode == 0, result.stderr
+
+
+def test_registration_outlasts_its_worker_and_the_leader(tmp_path):
+    with Deployment(tmp_path, "standby", "agreement") as deployment:
+        deployment.start_nodes()
+        assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
+        deployment.workers[0].kill()
+        deployment.workers.pop(0).wait()
+        deployment.replace_leader()
+        status = deployment.client.wait_for_retrain(deployment.submit_retrain(1), timeout_seconds=90)
+        assert status.state == "published" and deployment.check_model(status.version).coverage == 1

@@ -1,9 +1,6 @@
 """Which nodes a local cluster has, and the deployment configuration that describes them."""
 
 import contextlib
-import hashlib
-import os
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import get_type_hints
@@ -22,6 +19,7 @@ from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import TimingSettings, TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
@@ -105,13 +103,6 @@ class Topology:
         ]
 
 
-def derive_worker_name(shard: str) -> str:
-    """Return a valid credential name that is the same in every run."""
-    if re.fullmatch(r"\w[\w.=-]{0,99}", shard, re.ASCII):
-        return shard
-    return f"shard@{hashlib.sha256(os.fsencode(shard)).hexdigest()[:16]}"
-
-
 def derive_pool_name(site: str) -> str:
     return f"pool-{derive_worker_name(site)}"
 
@@ -128,7 +119,9 @@ def build_config(
             for index in range(topology.site_count * topology.relays_per_site)
         ),
         snapshots=SnapshotSettings(
-            root=None if "site_roots" in topology.overrides.get("snapshots", {}) else data_root, require_marker=False
+            root=None if "site_roots" in topology.overrides.get("snapshots", {}) else data_root,
+            require_marker=False,
+            trust_first_snapshot=True,
         ),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,

@@ -50,7 +50,7 @@ class Listing:
     """As in `Inventory`."""
     row_group_byte_count: int = 0
     schema_error: DetnewtonError | None = None
-    repeated_listings: dict[str, bool] = field(default_factory=dict)
+    repeated_snapshots: list[str] = field(default_factory=list)
     """As in `Inventory`."""
 
     @property
@@ -93,7 +93,7 @@ class Storage:
         After a failed read, the same path on this machine is no longer assumed to be the leader's directory.
         """
         is_shared = not (self.is_private or self.identity.shard or (has_failures and self.location.is_local))
-        repeated_listings: dict[str, bool] = {}
+        repeated_snapshots: set[str] = set()
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
@@ -108,13 +108,15 @@ class Storage:
             if not is_outage or is_emptied:
                 return item
             if previous.snapshots[name].holding.files:
-                repeated_listings[name] = item.holding.is_marked
+                repeated_snapshots.add(name)
             return previous.snapshots[name]
 
         ages = range(len(assignment.snapshots))
         items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
         listing = Listing(
-            self.location, dict(zip(assignment.snapshots, items, strict=True)), repeated_listings=repeated_listings
+            self.location,
+            dict(zip(assignment.snapshots, items, strict=True)),
+            repeated_snapshots=sorted(repeated_snapshots),
         )
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
