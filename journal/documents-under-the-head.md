@@ -30,3 +30,5 @@ A write whose answer was lost, and which later commits have followed, has an unk
 concerned a lost queue; `test_queued_retrain_runs_after_a_restore` succeeds them. The fault suite's breakpoints ignore commits
 without a version, so that they still stop inside a round's commit. A catch-up no longer requests pages from a peer that has
 nothing new, so `test_replica_that_keeps_retrying_its_recovery_does_not_block_commits` refuses the peer's state instead.
+`tests/coordinator/test_forced_recovery.py` succeeds `test_archived_failures.py`, which merged two states. The cases of oversized
+transactions in `test_oversized_writes.py` became one, because documents have no such limit.

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from detnewton.api import FINISHED_STATES
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator import leader, runner
 from detnewton.storage.archive.entry import Channel
-from tests.coordinator.idle_leader import submit_snapshot
-from tests.coordinator.test_follow_up import run_leader
+from tests.coordinator.idle_leader import run_leader, submit_snapshot
 from tests.history.replicas import build_commit
 from tests.support.waiting import wait_until_async
 
@@ -20,9 +20,9 @@ async def test_retrain_waits_for_free_space_until_it_is_cancelled(deployment, mo
 
     async def save_round(self):
         runs.append(self._term)
-        commit = build_commit(1, state=RetrainState.PUBLISHED, retrain_id=self.record.id, record_bytes=60_000)
-        async with self._term.lock_queue():
-            await self._term.save_commit(commit, 0.0)
+        commit = build_commit(1, state=RetrainState.PUBLISHED, retrain_id=self.retrain.id, record_bytes=60_000)
+        async with self._term.lock_writes():
+            await self._term.save_commit(self.retrain, commit, 0.0)
 
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     monkeypatch.setattr(runner.RetrainRunner, "run", save_round)
@@ -31,16 +31,16 @@ async def test_retrain_waits_for_free_space_until_it_is_cancelled(deployment, mo
     async with run_leader(deployment.config) as term:
 
         async def read_state():
-            async with term.lock_queue() as queue:
-                return queue.records[retrain_id].state
+            async with term.lock_writes():
+                return term.state.retrains[retrain_id].attempt.state
 
         retrain_id = await submit_snapshot(term, deployment, "hour-1")
-        await wait_until_async(lambda: len(runs) > leader.MAX_ERROR_RESTART_COUNT + 2, timeout_seconds=30)
-        assert await read_state() is RetrainState.PENDING and set(runs) == {term}
+        await wait_until_async(lambda: len(runs) > 8, timeout_seconds=30)
+        assert await read_state() not in FINISHED_STATES and set(runs) == {term}
         if is_cancelled:
             await deployment.send_write("POST", f"retrains/{retrain_id}/cancel", None)
         else:
             usage.free += 10**6
-            await wait_until_async(lambda: term.queue.control.get_model("default").published_version == 1)
+            await wait_until_async(lambda: term.state.get_model("default").publication)
             await wait_until_async(lambda: term.log.get_channel(Channel.HEAD))
         assert await read_state() is (RetrainState.FAILED if is_cancelled else RetrainState.PUBLISHED)

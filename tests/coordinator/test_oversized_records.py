@@ -5,10 +5,8 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RetrainState
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import leader, operations
-from detnewton.nodes.coordinator.records import RetrainInput
-from tests.coordinator.test_follow_up import run_leader
+from tests.coordinator.idle_leader import run_leader, submit_snapshot
 from tests.history.replicas import build_commit
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
@@ -23,20 +21,18 @@ async def test_retrain_whose_record_fits_on_no_disk_does_not_block_the_next(depl
     """They train different models, because a newer snapshot supersedes a retrain of its own model."""
 
     async def submit_retrain(snapshot, model):
-        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(), model=model)
-        retrain = RetrainInput(spec=spec, revision=term.queue.control.revision)
-        return await operations.submit_retrain(term, deployment.config.snapshots, retrain)
+        return await submit_snapshot(term, deployment, snapshot, model=model)
 
-    async def save_last_round(_runner):
-        record = term.queue.get_active()
-        attempted_snapshots.append(record.snapshot)
+    async def save_last_round(runner):
+        record, snapshot = runner.retrain, runner.retrain.request.snapshot.name
+        attempted_snapshots.append(snapshot)
         fields = {"state": RetrainState.PUBLISHED, "retrain_id": record.id}
-        commit = build_commit(await term.read_head_version() + 1, record_bytes=RECORD_BYTES[record.snapshot], **fields)
-        async with term.lock_queue():
-            await term.save_commit(replace(commit, model=replace(commit.model, snapshot=record.snapshot)), 0.0)
+        commit = build_commit(await term.log.get_next_version(), record_bytes=RECORD_BYTES[snapshot], **fields)
+        async with term.lock_writes():
+            await term.save_commit(record, replace(commit, model=replace(commit.model, snapshot=snapshot)), 0.0)
 
     def is_published():
-        return term.queue.records[small_id].state is RetrainState.PUBLISHED
+        return term.state.retrains[small_id].attempt.state is RetrainState.PUBLISHED
 
     attempted_snapshots, disk_usage = [], SimpleNamespace(free=deployment.config.history.min_free_bytes + FREE_BYTES)
     monkeypatch.setattr("shutil.disk_usage", lambda _path: disk_usage)

@@ -1,4 +1,4 @@
-"""A value or a transaction that is too large fails its own request or retrain, and never the leader's term."""
+"""A large value is refused or saved, and never ends the leader's term."""
 
 import base64
 
@@ -6,18 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from detnewton.api import MAX_COLUMN_NAME_BYTES, ErrorCode
+from detnewton.api import MAX_COLUMN_NAME_BYTES
 from detnewton.config.coordinator import MAX_MARKER_BYTES
+from detnewton.control.commands import PreloadSnapshot
+from detnewton.control.documents import StateDecoder
 from detnewton.errors import InputError
 from detnewton.formats.reports import Outcome, RetrainState
-from detnewton.nodes.coordinator import follow_up, leader, operations
-from detnewton.nodes.coordinator import queue as limits
-from detnewton.control.errors import ApiError
-from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.storage.consensus import store
-from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
+from tests.coordinator.idle_leader import run_idle_leader, submit_snapshot
 from tests.history.replicas import build_commit
-from tests.support.waiting import wait_until_async
 
 
 def build_text(length):
@@ -26,10 +23,10 @@ def build_text(length):
 
 
 async def check_term(term):
-    """Assert that it can still write, and that its queue is the stored one."""
-    await operations.preload_snapshot(term, "hour-9")
-    stored = await read_queue(term.store)
-    assert (stored.control, stored.records) == (term.queue.control, term.queue.records)
+    """Assert that it can still write, and that its state is the stored one."""
+    await term.execute_command(PreloadSnapshot("hour-9"))
+    async with term.lock_writes():
+        assert StateDecoder().decode_state(term.log.get_documents()) == term.state
 
 
 @pytest.mark.parametrize(
@@ -51,66 +48,14 @@ async def test_oversized_request_does_not_end_the_term(deployment, method, path,
         await check_term(term)
 
 
-async def test_oversized_transaction_fails_its_request(deployment, monkeypatch):
-    for hour in (1, 2):
-        deployment.write_snapshot(f"hour-{hour}")
-    monkeypatch.setattr(store, "MAX_TRANSACTION_BYTES", 20_000)
-    async with run_idle_leader(deployment.config) as term:
-        retrain_id = await submit_snapshot(term, deployment, "hour-1")
-        with pytest.raises(InputError, match="too large to be stored"):
-            await deployment.send_write("POST", "retrains", {"snapshot": "hour-2", "exclude": [build_text(40_000)]})
-        assert term.queue.control.runnable_ids == [retrain_id]
-        await check_term(term)
-
-
-async def test_oversized_transaction_fails_its_waiting_retrain(deployment, monkeypatch):
-    async with run_idle_leader(deployment.config) as term:
-        retrain_id = await submit_snapshot(term, deployment, "hour-1", exclude=(build_text(40_000),))
-        monkeypatch.setattr(store, "MAX_TRANSACTION_BYTES", 20_000)
-        deployment.write_snapshot("hour-1")
-        await wait_until_async(lambda: term.queue.records[retrain_id].is_finished)
-        assert "too large to be stored" in term.queue.records[retrain_id].reason
-        await check_term(term)
-
-
-@pytest.mark.parametrize("has_version", [False, True])
-async def test_oversized_outcome_fails_its_retrain(deployment, has_version):
+async def test_outcome_above_the_limit_of_a_store_transaction_is_saved(deployment):
     deployment.write_snapshot("hour-1")
-    outcome = Outcome(state=RetrainState.REJECTED, reason="", shard_errors={"part": build_text(2_500_000)})
+    errors = {"part": build_text(2 * store.MAX_TRANSACTION_BYTES)}
+    outcome = Outcome(state=RetrainState.REJECTED, reason="", shard_errors=errors)
     async with run_idle_leader(deployment.config) as term:
         retrain_id = await submit_snapshot(term, deployment, "hour-1")
-        record = term.queue.records[retrain_id]
-        with pytest.raises(ApiError) as error:
-            if has_version:
-                async with term.lock_queue():
-                    await term.save_commit(replace(build_commit(1, retrain_id=retrain_id), outcome=outcome), 0.0)
-            else:
-                await term.finish_retrain(record, outcome)
-        await leader._fail_retrain(term, record, error.value)
-        assert "too large to be stored" in term.queue.records[retrain_id].reason
-        await check_term(term)
-
-
-async def test_oversized_transaction_fails_its_revert(deployment, monkeypatch):
-    async with run_idle_leader(deployment.config) as term:
-        for hour in (1, 2):
-            deployment.write_snapshot(f"hour-{hour}")
-            await submit_snapshot(term, deployment, f"hour-{hour}")
-            await publish_active_retrain(term)
-        with monkeypatch.context() as patch, pytest.raises(ApiError) as error:
-            patch.setattr(store, "MAX_TRANSACTION_BYTES", 400)
-            await operations.revert_model(term, 1, term.queue.control.revision)
-        assert (error.value.code, await term.read_head_version()) == (ErrorCode.TOO_LARGE, 2)
-        await check_term(term)
-
-
-async def test_oversized_automatic_follow_up_is_not_tried_again(deployment, monkeypatch):
-    deployment.write_snapshot("hour-1")
-    async with run_idle_leader(deployment.config) as term:
-        retrain_id = await submit_snapshot(term, deployment, "hour-1")
-        await publish_active_retrain(term, coverage=0.95)
-        assert len(await follow_up.list_partial_retrains(term, 600)) == 1
-        monkeypatch.setattr(limits, "MAX_INPUT_BYTES", 10)
-        assert await follow_up.submit_follow_up(term, retrain_id) is None
-        assert await follow_up.list_partial_retrains(term, 600) == []
+        commit = replace(build_commit(1, retrain_id=retrain_id), outcome=outcome)
+        async with term.lock_writes():
+            await term.save_commit(term.state.retrains[retrain_id], commit, 0.0)
+        assert term.state.retrains[retrain_id].attempt.state is RetrainState.REJECTED
         await check_term(term)

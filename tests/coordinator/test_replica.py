@@ -13,21 +13,32 @@ from detnewton.cluster.ports import PortReservations
 from detnewton.config.coordinator import CoordinatorConfig, ScheduleSettings, SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.security import SecurityConfig
+from detnewton.control.commands import SubmitRetrain
 from detnewton.formats.reports import RetrainState
-from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator import file_watcher, operations, schedule
+from detnewton.formats.settings import ManifestEntry
+from detnewton.nodes.coordinator import listing, operations, schedule
+from detnewton.nodes.coordinator import term as leader_term
 from detnewton.nodes.coordinator.process import open_replica
-from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
 from detnewton.nodes.coordinator.window import list_window
 from detnewton.retrain.instructions import CloseRound
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
 from detnewton.storage.archive.log import ResumeState, VersionLog
+from tests.coordinator.idle_leader import build_request
 from tests.history.replicas import build_commit
 from tests.support.waiting import wait_until_async
 
 HOUR = 3600
+
+
+async def submit_retrain(term, snapshot, manifest=()):
+    request = msgspec.structs.replace(build_request(term.state, snapshot), manifest=list(manifest))
+    return await operations.submit_retrain(term, SubmitRetrain(request, "", False, revision=term.state.revision))
+
+
+def get_schedule_state(replica):
+    return replica.leader.term.state.get_model("default").schedule
 
 
 @pytest.fixture
@@ -59,15 +70,14 @@ async def test_exception_in_a_retrain_fails_only_that_retrain(start_replica, mon
 
     monkeypatch.setattr(RetrainMachine, method, raise_error)
     manifest = [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
-    retrain = RetrainInput(spec=RetrainSpec(snapshot="hour-1", manifest=manifest, settings=TrainingSettings()))
     async with start_replica() as replica:
         term = replica.leader.term
-        retrain_id = await operations.submit_retrain(term, replica.config.snapshots, retrain)
+        retrain_id = await submit_retrain(term, "hour-1", manifest)
         while (status := await read_retrain_status(replica, retrain_id)).state != "failed":
             await asyncio.sleep(0.01)
         assert status.reason == "internal error: ZeroDivisionError('injected')"
         monkeypatch.undo()
-        await operations.submit_retrain(term, replica.config.snapshots, retrain)
+        await submit_retrain(term, "hour-1", manifest)
         await wait_until_async(lambda: replica.leader.get_live_state(False).progress)
         assert replica.leader.term is term
 
@@ -80,9 +90,8 @@ async def test_unreadable_checkpoint_does_not_fail_the_retrain(start_replica, mo
 
     monkeypatch.setattr(VersionLog, "load_resume_state", load_resume_state)
     manifest = [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
-    retrain = RetrainInput(spec=RetrainSpec(snapshot="hour-1", manifest=manifest, settings=TrainingSettings()))
     async with start_replica() as replica:
-        await operations.submit_retrain(replica.leader.term, replica.config.snapshots, retrain)
+        await submit_retrain(replica.leader.term, "hour-1", manifest)
         progress = await wait_until_async(lambda: replica.leader.get_live_state(False).progress, 10)
         assert progress.awaited_shards == ["a"]
 
@@ -99,16 +108,9 @@ async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start
 
     monkeypatch.setattr(RetrainMachine, "build_commit", build_draft)
     async with start_replica(snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
-
-        async def submit_snapshot(snapshot):
-            spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings())
-            return await operations.submit_retrain(
-                replica.leader.term, replica.config.snapshots, RetrainInput(spec=spec)
-            )
-
-        first_id = await submit_snapshot("hour-8")
-        await wait_until_async(lambda: replica.leader.term.queue.records[first_id].is_finished)
-        second_id = await submit_snapshot("hour-9")
+        first_id = await submit_retrain(replica.leader.term, "hour-8")
+        await wait_until_async(lambda: replica.leader.term.state.retrains[first_id].is_finished)
+        second_id = await submit_retrain(replica.leader.term, "hour-9")
         assert replica.leader.get_live_state(False).progress is None
         await wait_until_async(lambda: replica.leader.get_live_state(False).progress, 10)
         assert replica.leader.get_live_state(False).retrain_id == second_id
@@ -127,11 +129,12 @@ async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_re
 
         clock = types.SimpleNamespace(time=read_clock, strftime=time.strftime, gmtime=time.gmtime)
         monkeypatch.setattr(schedule, "time", clock)
+        monkeypatch.setattr(leader_term, "time", SimpleNamespace(time=lambda hour=hour: hour * HOUR))
         async with start_replica(schedule=settings) as replica:
             await wait_until_async(lambda readings=readings: len(readings) >= 3)  # The third reading follows a step.
             retrains = await read_recent_retrains(replica, 20)
-            due_times = replica.leader.term.queue.control.schedule.fired_due_times
-    assert due_times == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
+            due_times = get_schedule_state(replica).fired_due_times
+    assert list(due_times) == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
     assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"hour-0{h}", 1) for h in range(5, 10)]
 
 
@@ -139,14 +142,15 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
     settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
     clock = types.SimpleNamespace(time=lambda: 5.5 * HOUR, strftime=time.strftime, gmtime=time.gmtime)
     monkeypatch.setattr(schedule, "time", clock)
+    monkeypatch.setattr(leader_term, "time", clock)
 
     def list_during_outage(*arguments):
         clock.time = lambda: 8.5 * HOUR
         return list_window(*arguments)
 
-    monkeypatch.setattr(file_watcher, "list_window", list_during_outage)
+    monkeypatch.setattr(listing, "list_window", list_during_outage)
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
-        await wait_until_async(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
+        await wait_until_async(lambda: get_schedule_state(replica).last_snapshot == "hour-08")
         assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]
 
 
@@ -154,10 +158,9 @@ async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp
     (tmp_path / "data" / "hour-1").mkdir(parents=True)
     settings = ScheduleSettings(enabled=True, interval_seconds=1e9, preload_seconds=1e9)
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(root=str(tmp_path / "data"))) as replica:
-        state = replica.leader.term.queue.control.schedule
         (tmp_path / "data" / "hour-1" / "_SUCCESS").touch()
-        await wait_until_async(lambda: state.last_snapshot == "hour-1")
+        await wait_until_async(lambda: get_schedule_state(replica).last_snapshot == "hour-1")
         (tmp_path / "data" / "hour-2").mkdir()
         (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
-        await wait_until_async(lambda: state.preloaded_snapshot == "hour-2")
-        assert state.last_snapshot == "hour-1"
+        await wait_until_async(lambda: replica.leader.term.state.preloaded_snapshot == "hour-2")
+        assert get_schedule_state(replica).last_snapshot == "hour-1"

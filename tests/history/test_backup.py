@@ -10,6 +10,7 @@ from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import CorruptFileError, UnknownVersionError
 from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.consensus.directory import ForeignDiskError
 from tests.history.replicas import FENCE, build_commit, flip_byte
 from tests.support.waiting import wait_until_async
 
@@ -160,8 +161,8 @@ async def test_backup_restored_into_a_running_deployment_stops_only_that_replica
     await wait_until_async(lambda: len(poll_paths) >= 4)
     assert (await other.log.confirm_head()).version == 4
     assert (await leader.append_commit()).model.version == 5
-    assert not catch_up.done()
-    catch_up.cancel()
+    with pytest.raises(ForeignDiskError, match="empty data directory"):
+        await catch_up
 
 
 async def test_existing_data_is_never_overwritten(deployment, tmp_path):

@@ -159,5 +159,5 @@ def test_request_with_a_changed_window_does_not_undo_a_revert_after_a_lost_entry
 
     write_shards(data_directory / "hour-0", seed=0)
     restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
-    with pytest.raises(DetnewtonError, match="may repeat retrain"):
+    with pytest.raises(DetnewtonError, match="--allow-older"):
         restored.client.submit_retrain("hour-2", window=3)

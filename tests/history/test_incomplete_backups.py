@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from detnewton.errors import DetnewtonError
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
@@ -51,8 +50,8 @@ def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(
 
     client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
     assert client.get_model().snapshot == "hour-0"
-    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
-        client.submit_retrain("hour-1")
+    assert client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60).version == versions[1]
+    assert client.get_model().snapshot == "hour-0"
     shutil.copytree(data_directory / "hour-1", data_directory / "hour-2", copy_function=shutil.copyfile)
     assert client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60).state == "published"
 
@@ -79,10 +78,9 @@ def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lo
     restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", replacement.version)
 
     client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
-    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
-        run_retrain(client, "hour-2")
+    assert run_retrain(client, "hour-2").version == versions[1]
     assert client.get_model().snapshot == "hour-1"
     assert run_retrain(client, "hour-1", l2=0.01).state == "published"
-    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
-        run_retrain(client, "hour-2")
+    assert run_retrain(client, "hour-2").version == versions[1]
+    assert client.get_model().snapshot == "hour-1"
     assert run_retrain(client, "hour-3").state == "published"  # Its files are as old, but it has never been in service.

@@ -3,16 +3,14 @@
 import pytest
 
 from detnewton.control.outcomes import RETAINED_RETRAIN_COUNT
-from detnewton.errors import DetnewtonError
 from tests.history.test_gate_commands import run_retrain, write_hours
 from tests.history.test_restored_outcomes import restore_cluster
-from tests.support.known_issues import check_expectation
 
 
 def expire_records(client):
     """Finish `RETAINED_RETRAIN_COUNT` retrains, so that the queue deletes every earlier record."""
     for index in range(RETAINED_RETRAIN_COUNT):
-        client.cancel_retrain(client.submit_retrain(f"absent-{index}"))
+        client.cancel_retrain(client.submit_retrain(f"absent-{index}", publish=False))
 
 
 @pytest.mark.parametrize(
@@ -27,7 +25,7 @@ def expire_records(client):
     ],
 )
 def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):
-    """hour-1 is in service, and the request for `hour` is rejected. A revert to its version is the workaround."""
+    """hour-1 is in service, and the request for `hour` is rejected."""
     cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=set()), replica_count=1)
     client = cluster.client
     assert run_retrain(cluster, 1).state == "published"
@@ -40,14 +38,6 @@ def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):
     elif event == "expiry":
         expire_records(client)
 
-    refusal = None
-    try:
-        client.override_gate(rejected.id)
-    except DetnewtonError as error:
-        refusal = str(error)
-        assert ("is older than 'hour-1'" if hour == 0 else "was requested later") in refusal
-        assert f"revert to version {rejected.version}" in refusal
-        client.revert_model(rejected.version)
+    client.override_gate(rejected.id)
     assert client.get_model().retrain_id == rejected.id
     assert client.get_retrain(rejected.id).state == "published"
-    check_expectation(refusal is None, refusal)

@@ -112,6 +112,7 @@ class Replica:
             state, head = await self.read_state(), self.require_log().get_channel(Channel.HEAD)
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
+        health = self.get_health()  # A backup relies on a `sequence_number` that follows the confirmation.
         return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=state.revision)
 
     async def fetch_peer_health(self, name: str) -> Health | None:
