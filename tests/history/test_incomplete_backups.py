@@ -80,7 +80,7 @@ def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lo
     client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
     assert run_retrain(client, "hour-2").version == versions[1]
     assert client.get_model().snapshot == "hour-1"
-    assert run_retrain(client, "hour-1", l2=0.01).state == "published"
+    assert run_retrain(client, "hour-1", l2=0.01, allow_older=True).state == "published"
     assert run_retrain(client, "hour-2").version == versions[1]
     assert client.get_model().snapshot == "hour-1"
     assert run_retrain(client, "hour-3").state == "published"  # Its files are as old, but it has never been in service.
