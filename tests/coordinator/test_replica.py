@@ -14,6 +14,7 @@ from detnewton.config.coordinator import CoordinatorConfig, ScheduleSettings, Sn
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.control.commands import SubmitRetrain
+from detnewton.control.documents import StateDecoder
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import ManifestEntry
 from detnewton.nodes.coordinator import listing, operations, schedule
@@ -38,7 +39,7 @@ async def submit_retrain(term, snapshot, manifest=()):
 
 
 def get_schedule_state(replica):
-    return replica.leader.term.state.get_model("default").schedule
+    return StateDecoder().decode_state(replica.log.get_documents()).get_model("default").schedule
 
 
 @pytest.fixture

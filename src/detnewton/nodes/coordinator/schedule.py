@@ -77,7 +77,7 @@ class ScheduleRunner:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
                     logger.info("scheduled retrain submitted", extra=fields)
             upcoming = next_snapshot or self._discovery
-            if upcoming and name == DEFAULT_MODEL and next_due_time - now <= settings.preload_seconds:
+            if upcoming and self._is_preload_due(settings, now):
                 await self._preload_snapshot(settings, upcoming.name)
             self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
@@ -87,11 +87,17 @@ class ScheduleRunner:
                 logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
             self._problems[name] = problem
 
+    def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
+        remaining_seconds = compute_due_time(settings, now, 1) - now
+        return self._model_name == DEFAULT_MODEL and remaining_seconds <= settings.preload_seconds
+
     async def _discover_snapshot(self, settings: ScheduleSettings, now: float) -> None:
         state = self._term.state
         is_due = schedule.find_unfired_time(state, settings, self._model_name, now) is not None
         is_recent = 0 <= now - self._search_time < settings.interval_seconds / IDLE_SEARCH_COUNT
-        if not self._term.config.snapshots.has_root or (is_recent and not is_due):
+        if not self._term.config.snapshots.has_root or (
+            is_recent and not is_due and not self._is_preload_due(settings, now)
+        ):
             return
         pattern, self._search_time = schedule.get_followed_pattern(state, settings, self._model_name), now
 
