@@ -32,3 +32,6 @@ without a version, so that they still stop inside a round's commit. A catch-up n
 nothing new, so `test_replica_that_keeps_retrying_its_recovery_does_not_block_commits` refuses the peer's state instead.
 `tests/coordinator/test_forced_recovery.py` succeeds `test_archived_failures.py`, which merged two states. The cases of oversized
 transactions in `test_oversized_writes.py` became one, because documents have no such limit.
+
+The fault suite's checker assumed that a follow-up has its own retrain id. It now accepts a second publication and a new attempt under
+one id, but only after a partial publication.

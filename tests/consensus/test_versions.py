@@ -11,6 +11,7 @@ from aiohttp import web
 from detnewton.config.history import HistoryConfig
 from detnewton.errors import InputError
 from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.consensus.binary import ENVIRONMENT_VARIABLE, find_etcd
 from detnewton.storage.consensus.etcd.database import read_cluster_version
@@ -163,7 +164,9 @@ async def test_replica_does_not_start_beside_release_0_1_0(start_replica_set):
             assert replicas.get_members(name) == []
         async with aiohttp.ClientSession() as session:
             with pytest.raises(HistoryUnavailableError, match=f"replica c {UPGRADE_STEP}"):
-                await PeerArchive("c", urls, session, HistoryConfig()).fetch_inventory("0" * 32)
+                await PeerArchive(
+                    "c", urls, session, HistoryConfig(), VersionIndex(replicas.directory)
+                ).fetch_inventory("0" * 32)
         for path in ("/peer/v1/consensus/report", f"/peer/v1/history/inventory/{'0' * 32}"):
             assert replicas.fetch_refusal("a", path, {"name": "c", "url": urls["c"]}) == f"replica a {UPGRADE_STEP}"
     finally:

@@ -60,7 +60,7 @@ def check_history(cluster, final_models, findings):
         except LookupError as error:
             findings.require(False, "P2", f"version {version}: {error}")
             continue
-        _check_sequence(stored, previous, findings)
+        _check_sequence(entries, stored, previous, findings)
         _check_admission(stored, history, findings)
         _check_hessians(stored.record, cluster.workers, history, findings)
         _check_coverage(stored, window, findings)
@@ -111,8 +111,19 @@ def _check_read_order(history, entries, findings):
             findings.require(item.version >= floor, "P4", f"{item} started after version {floor} was known")
 
 
+def _is_partial_publication(entry):
+    return bool(entry["outcome"]) and entry["outcome"]["state"] == "published" and entry["model"]["coverage"] < 1
+
+
+def _is_follow_up_start(entries, version):
+    """Return whether the round `version` follows a partial publication, or the renewal of one."""
+    previous = entries[version - 1][0]
+    previous = entries[version - 2][0] if previous["is_renewal"] else previous
+    return not entries[version][0]["is_renewal"] and _is_partial_publication(previous)
+
+
 def _check_outcomes(history, entries, findings):
-    """The data is valid, so every retrain is published, and exactly once."""
+    """The data is valid, so every retrain is published, and exactly once. Only a partial model has a follow-up."""
     versions = defaultdict(list)
     for version, (entry, *_) in entries.items():
         if entry["outcome"]:
@@ -121,7 +132,9 @@ def _check_outcomes(history, entries, findings):
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
         findings.require(status["state"] == "published", "outcome", f"{description}: {status['reason']}")
-        is_unique = versions[retrain_id] == [status["version"]]
+        is_unique = status["version"] in versions[retrain_id] and all(
+            _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]
+        )
         findings.require(is_unique, "outcome", f"{description} as {status['version']}; stored: {versions[retrain_id]}")
 
 
@@ -147,14 +160,14 @@ def check_fencing(history, entries, findings):
             findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
-def _check_sequence(stored, previous_round, findings):
+def _check_sequence(entries, stored, previous_round, findings):
     """A round is committed once, and never by a leader whose successor has committed.
 
-    A revert between two rounds of a retrain starts its next attempt. Nothing else does in this workload.
+    A revert between two rounds of a retrain starts its next attempt, as does a follow-up. Nothing else does here.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
-    is_restarted = is_same_retrain and version > previous["version"] + 1
+    is_restarted = is_same_retrain and (version > previous["version"] + 1 or _is_follow_up_start(entries, version))
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
         findings.require(is_new_attempt == is_restarted, "P1", f"version {version} belongs to the wrong attempt")
