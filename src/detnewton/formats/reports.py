@@ -135,7 +135,6 @@ class GateMeasure(enum.StrEnum):
     SITE_SHARE = "site_share"
     COLUMN_SCALE = "column_scale"
     BASELINE = "baseline"
-    """Only in the reports of release 0.4.0 and earlier."""
 
 
 class FailedCheck(msgspec.Struct, frozen=True, kw_only=True):
