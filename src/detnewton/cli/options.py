@@ -33,6 +33,14 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
 
 
+def add_snapshot_pattern_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--snapshot-pattern",
+        metavar="PATTERN",
+        help="the format that orders the snapshots' names, such as %%d-%%m-%%Y or part-%%N; default: derived",
+    )
+
+
 def add_warm_start_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
@@ -125,6 +133,11 @@ def add_dialect_options(parser: argparse.ArgumentParser) -> None:
         "--decimal", choices=[".", ","], metavar="CHARACTER", help="'.' or ',' (default: detected for each column)"
     )
     group.add_argument("--encoding", metavar="NAME", help="such as cp1252 (default: UTF-8, or by the byte order mark)")
+    group.add_argument(
+        "--escapes",
+        choices=["none", "quoted", "all"],
+        help="fields with backslash escapes: none (standard), quoted (Spark) or all (MySQL) (default: detected)",
+    )
 
 
 def add_data_options(parser: argparse.ArgumentParser) -> None:
@@ -195,6 +208,13 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
     )
     group.add_argument(
         "--gate", action=argparse.BooleanOptionalAction, help="reject a clearly worse model (default: on)"
+    )
+    group.add_argument(
+        "--segments",
+        type=_split_list,
+        action="extend",
+        metavar="COLUMNS",
+        help="comma-separated columns that are not features, but whose clicks the gate checks by value",
     )
     group.add_argument(
         "--gate-min-click-ratio", type=float, metavar="RATIO", help="reject below this share of the expected clicks"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.model import Model
+from detnewton.verdicts.named_table import NamedTable
 from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Traffic
 from detnewton.verdicts.units import ColumnScales
 
@@ -57,6 +58,10 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     served: ServedFit = ServedFit()
     is_lost: bool = False
     """A model is in service, but its accepted snapshots are unknown. Its own predictions replace them."""
+    segments: NamedTable | None = None
+    """See `accept_segments`."""
+    profiles: NamedTable | None = None
+    """See `accept_profiles`."""
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))
