@@ -10,3 +10,5 @@ without that site was published.
 **Test.** `test_only_a_revert_to_before_its_retirement_requires_a_site_again` in `tests/verdicts/test_expired_reverts.py`.
 
 **Cost.** A field with a default in each accepted snapshot. A retirement that an earlier release stored cannot be undone.
+
+Closed for versions of release 0.5.0 by [storing the baseline in the entry](gate-inputs-in-entries.md), which also has the rule for older ones.

@@ -12,3 +12,5 @@ baseline counts as lost, and each retrain is rejected until one override.
 **Tests.** `test_a_revert_undoes_the_override_of_a_tenfold_change_of_units` and the next test in `tests/verdicts/test_expired_reverts.py`.
 
 **Cost.** After such a change, a checkpoint has 24 more bytes for each feature. A widening that an earlier release stored cannot be undone.
+
+Closed for versions of release 0.5.0 by [storing the baseline in the entry](gate-inputs-in-entries.md), which also has the rule for older ones.

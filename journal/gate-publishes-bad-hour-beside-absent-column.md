@@ -16,3 +16,5 @@ That test's file has the expected failure.
 
 The acceptance scenario `faults-5` meets this case: after two reverts to expired versions, it had 6 of 82 retrains rejected. The scenario and its rule are unchanged.
 The regression that would replace the column has expired with the checkpoint, so a fix must store it with the model.
+
+Closed by [scoring the model in service exactly](gate-exact-comparison.md).

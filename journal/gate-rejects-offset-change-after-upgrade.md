@@ -16,3 +16,5 @@ accepted snapshot.
 **Still open.** That estimate counts drift as the offset's worth, so it can reject such a change in a less predictable hour.
 [Ignoring drift](gate-publishes-dropped-offset-after-upgrade.md) published a worse model. Only loading the dropped column would measure its worth, which was not tried.
 The expected failures of both cases are in `tests/verdicts/test_known_issues.py`.
+
+Closed by [scoring the model in service exactly](gate-exact-comparison.md).

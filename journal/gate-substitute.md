@@ -74,3 +74,5 @@ has published a clearly worse model. So in a week with such an hour no rule avoi
 | 5 | 2 of 4 | 2 of 672 | 9.3% |
 | 10 | 0 of 4 | 0 of 672 | 2.7% |
 | 20 | 0 of 4 | 0 of 672 | 1.0% |
+
+Closed by [scoring the model in service exactly](gate-exact-comparison.md).

@@ -24,3 +24,5 @@ format changes.
   kept it. `test_substitute.py` has the expected failure.
 - The offset leaves the files, and the model in service has no stored constant for it, as just after an upgrade. Its mean would have to
   stand in, which [predicts too few clicks](gate-publishes-bad-hour-beside-absent-column.md).
+
+Closed by [scoring the model in service exactly](gate-exact-comparison.md).

@@ -19,3 +19,5 @@ snapshot they changed.
 failure for the healthy hour, for which the tester's script also still exits 1.
 
 **Cost.** One override, in a revert to a model that left service over `record_retention_hours` ago.
+
+Closed for versions of release 0.5.0 by [storing the baseline in the entry](gate-inputs-in-entries.md), which also has the rule for older ones.
