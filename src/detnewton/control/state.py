@@ -9,6 +9,7 @@ import msgspec
 
 from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
@@ -58,7 +59,7 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
 
     def compute_id(self) -> str:
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
-        settings = msgspec.structs.asdict(self.settings)
+        settings = msgspec.structs.asdict(reserve_columns(self.settings, set()))  # It normalizes `reserved_columns`.
         changed = sorted((name, value) for name, value in settings.items() if value != _DEFAULT_SETTINGS[name])
         return compute_digest(encode_value((self.model, self.snapshot, self.publish, changed)))[:24]
 
