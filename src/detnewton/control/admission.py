@@ -67,11 +67,16 @@ def describe_later_request(model: ModelRecord, retrain: Retrain) -> str | None:
     return f"superseded by version {publication.version} of snapshot {publication.snapshot.name!r}, a later request"
 
 
-def describe_refusal(model: ModelRecord, retrain: Retrain) -> str | None:
+def permits_label_change(permitted: Retrain, retrain: Retrain) -> bool:
+    return permitted.allows_label_change and permitted.request.settings.label == retrain.request.settings.label
+
+
+def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
     """Return why the publishing `retrain` may not replace the model in service."""
-    request = retrain.request
+    request, model = retrain.request, state.get_model(retrain.request.model)
     refusal = None if retrain.allows_older else describe_rollback(model, request.snapshot)
-    if not retrain.allows_label_change:
+    runnable = (other for other in state.list_publishing(request.model) if other.is_runnable)
+    if not any(permits_label_change(other, retrain) for other in (retrain, *runnable)):
         refusal = refusal or describe_label_change(request.model, request.settings.label, get_served_label(model))
     return refusal or describe_later_request(model, retrain)
 
@@ -88,7 +93,7 @@ def check_admission(state: ClusterState, retrain: Retrain) -> None:
     request = retrain.request
     if not request.publish:
         return
-    refusal = describe_refusal(state.get_model(request.model), retrain)
+    refusal = describe_refusal(state, retrain)
     if not retrain.allows_older:
         refusal = refusal or describe_queue_conflict(state, retrain)
     if not retrain.allows_label_change and (last := find_last_queued(state, request.model)):

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control import commands
-from detnewton.control.admission import describe_refusal
+from detnewton.control.admission import describe_refusal, permits_label_change
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError, LowerCoverageError
 from detnewton.control.order import parse_snapshot
@@ -86,6 +86,8 @@ def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
     for other in draft.state.list_publishing(retrain.request.model):
         is_later_rollback = other.allows_older and other.request_revision > retrain.request_revision
         if snapshot.is_newer_than(other.request.snapshot) and not is_later_rollback:
+            if permits_label_change(other, retrain):
+                draft.update_retrain(retrain.id, allows_label_change=True)
             reason = f"superseded by retrain {retrain.id} of snapshot {snapshot.name!r}"
             report_outcome(draft, interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason))
 
@@ -145,7 +147,7 @@ def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, cover
         return outcome if outcome.state is RetrainState.FAILED else replace(outcome, state=RetrainState.CANDIDATE)
     if outcome.state is RetrainState.PUBLISHED:
         model, files = state.get_model(retrain.request.model), retrain.attempt.files
-        if refusal := describe_refusal(model, retrain):
+        if refusal := describe_refusal(state, retrain):
             raise ApiError(ErrorCode.CONFLICT, refusal)
         served = model.publication
         is_repeat = served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)

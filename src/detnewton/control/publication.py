@@ -203,13 +203,14 @@ def _record_decision(draft: StateDraft, model_name: str) -> None:
 
 
 def end_refused_retrains(draft: StateDraft, model_name: str) -> None:
-    """Keep the invariant that every unfinished retrain may publish."""
+    """End the unfinished retrains that may not replace the new model in service."""
     model = draft.state.get_model(model_name)
     assert model.publication is not None
     for retrain in draft.state.list_publishing(model_name):
         if retrain.request_revision < model.decision_revision:
-            retrain = draft.update_retrain(retrain.id, allows_older=False, allows_label_change=False)
-        if refusal := admission.describe_refusal(model, retrain):
+            draft.update_retrain(retrain.id, allows_older=False, allows_label_change=False)
+    for retrain in draft.state.list_publishing(model_name):
+        if refusal := admission.describe_refusal(draft.state, retrain):
             prefix = f"superseded by version {model.publication.version}"
             reason = refusal if refusal.startswith(prefix) else f"{prefix}: {refusal}"
             interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason)

@@ -21,13 +21,11 @@ _RECORDED_MANIFEST_COUNT = 100
 
 def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
     state, request = draft.state, command.request
-    previous, last = state.retrains.get(request.compute_id()), admission.find_last_queued(state, request.model)
-    # It may supersede a retrain that was permitted to make the same change.
-    inherits_label = last and last.allows_label_change and last.request.settings.label == request.settings.label
+    previous = state.retrains.get(request.compute_id())
     retrain = replace(
         build_retrain(draft, request, Origin.REQUEST),
         allows_older=command.allows_older,
-        allows_label_change=command.allows_label_change or bool(inherits_label),
+        allows_label_change=command.allows_label_change,
     )
     if previous and previous.is_finished and is_repetition(state, previous, command.listing, command.allows_older):
         _confirm_publication(draft, previous, command.revision)
