@@ -16,7 +16,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
-from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Retrain
+from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 
@@ -146,18 +146,27 @@ def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, cover
             outcome = replace(outcome, reason=f"converged, but the release gate would reject it: {outcome.reason}")
         return outcome if outcome.state is RetrainState.FAILED else replace(outcome, state=RetrainState.CANDIDATE)
     if outcome.state is RetrainState.PUBLISHED:
-        model, files = state.get_model(retrain.request.model), retrain.attempt.files
         if refusal := describe_refusal(state, retrain):
             raise ApiError(ErrorCode.CONFLICT, refusal)
-        served = model.publication
-        is_repeat = served and files and (served.retrain_id, served.snapshot_key) == (retrain.id, files.snapshot_key)
-        if served and is_repeat and coverage < served.coverage:
+        served = state.get_model(retrain.request.model).publication
+        if served and coverage < served.coverage and _must_keep_coverage(retrain, served):
             raise LowerCoverageError(
                 ErrorCode.CONFLICT,
-                f"its coverage of {coverage:.4g} is below the {served.coverage:.4g} of version {served.version}, which "
-                "has the same files; repeat the request once the missing data is available",
+                f"its coverage of {coverage:.4g} is below the {served.coverage:.4g} of version {served.version}, and "
+                "its files are no correction; repeat the request once the missing data is available",
             )
     return outcome
+
+
+def _must_keep_coverage(retrain: Retrain, served: Publication) -> bool:
+    """Only a request for corrected files may replace its own retrain's model by one with less coverage."""
+    files, earlier_files = retrain.attempt.files, retrain.result.files if retrain.result else None
+    if served.retrain_id != retrain.id or files is None:
+        return False
+    earlier_keys = earlier_files.window_keys if earlier_files else {}
+    has_same_keys = all(earlier_keys.get(name, key) == key for name, key in files.window_keys.items())
+    is_correction = files.snapshot_key != served.snapshot_key or not has_same_keys
+    return retrain.attempt.origin is Origin.RETURNED_DATA or not is_correction
 
 
 def abandon_attempt(draft: StateDraft, command: commands.AbandonAttempt) -> None:
