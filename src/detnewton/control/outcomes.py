@@ -45,23 +45,29 @@ def interrupt_attempt(draft: StateDraft, retrain: Retrain, interruption: Interru
 def restore_result(draft: StateDraft, retrain: Retrain) -> Retrain:
     """Discard the current attempt, which has nothing to add to the last converged one."""
     assert retrain.result is not None
+    if draft.state.get_model(retrain.request.model).last_retrain_id == retrain.id:
+        draft.update_model(retrain.request.model, last_outcome=retrain.result.state)
     return draft.update_retrain(retrain.id, attempt=retrain.result, result=None)
 
 
 def report_outcome(draft: StateDraft, retrain: Retrain) -> None:
-    """Make the finished `retrain` the one that `status` and the metrics show for its model.
+    """Make the finished `retrain` the one that `status` and the metrics show for its model."""
+    request, attempt = retrain.request, retrain.attempt
+    if request.publish and (attempt.origin is not Origin.RETURNED_DATA or _is_follow_up_reported(draft, retrain)):
+        draft.update_model(request.model, last_retrain_id=retrain.id, last_outcome=attempt.state)
 
-    A follow-up that nobody requested needs an operator only if it was rejected, and hides no other retrain's failure.
-    """
-    attempt = retrain.attempt
-    if retrain.request.publish and (
-        attempt.origin is not Origin.RETURNED_DATA or attempt.state is RetrainState.REJECTED
-    ):
-        model = draft.state.get_model(retrain.request.model)
-        last = draft.state.retrains.get(model.last_retrain_id, retrain)
-        needs_operator = model.last_outcome is not RetrainState.PUBLISHED and not last.attempt.interruption
-        if not (attempt.origin is Origin.RETURNED_DATA and last.id != retrain.id and needs_operator):
-            draft.update_model(retrain.request.model, last_retrain_id=retrain.id, last_outcome=attempt.state)
+
+def _is_follow_up_reported(draft: StateDraft, retrain: Retrain) -> bool:
+    """A follow-up that nobody requested reports no failure, and hides none of another retrain that still applies."""
+    model, attempt = draft.state.get_model(retrain.request.model), retrain.attempt
+    last = draft.state.retrains.get(model.last_retrain_id, retrain)
+    if attempt.state is RetrainState.FAILED:
+        return False
+    if last.id == retrain.id or model.last_outcome is RetrainState.PUBLISHED:
+        return True
+    attempts = last.attempt, retrain.result, attempt
+    failed_key, old_key, key = (item.files.snapshot_key if item and item.files else None for item in attempts)
+    return failed_key == old_key != key or (attempt.state is RetrainState.REJECTED and bool(last.attempt.interruption))
 
 
 def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
