@@ -125,7 +125,7 @@ def _replace_manifest(draft: StateDraft, retrain: Retrain, previous: Retrain, re
 
 def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, command: SubmitRetrain) -> None:
     """A request that adds nothing, and may be a copy of the one that is being served, keeps that one's revision."""
-    attempt, listing = unfinished.attempt, command.listing
+    attempt, files, listing = unfinished.attempt, unfinished.attempt.files, command.listing
     is_requested = attempt.origin is not Origin.RETURNED_DATA
     retrain = replace(
         retrain,
@@ -136,8 +136,10 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         allows_label_change=retrain.allows_label_change or unfinished.allows_label_change,
     )
     has_new_manifest = retrain.request.manifest != unfinished.request.manifest
+    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
+    is_correction = isinstance(listing, FileSet) and files and listing.snapshot_key != files.snapshot_key
     permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
-    if has_new_manifest or permissions[0] != permissions[1]:
+    if has_new_manifest or is_correction or permissions[0] != permissions[1]:
         admission.check_revision(draft, retrain, command.revision)
     elif not draft.is_informed(command.revision, unfinished.request_revision):
         requested_at = unfinished.requested_at if is_requested else draft.now
@@ -145,12 +147,11 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
     if retrain.request_revision > draft.state.revision:
         draft.advance_revision()
     draft.put_retrain(retrain)
+    if has_new_manifest or is_correction:
+        retrain = draft.update_retrain(retrain.id, is_resubmitted=True)
     if has_new_manifest:
-        draft.update_retrain(retrain.id, is_resubmitted=True)
         retrain = draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={})
-    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
-    files = retrain.attempt.files
-    if files is None or (isinstance(listing, FileSet) and listing.snapshot_key != files.snapshot_key):
+    if retrain.attempt.files is None or is_correction:
         apply_listing(draft, retrain, listing)
 
 
