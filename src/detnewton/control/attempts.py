@@ -63,6 +63,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         return
     reserved_columns = tuple(sorted(_list_reserved_columns(draft, retrain)))
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
+    if (result := retrain.result) and not result.shard_errors:
+        draft.update_attempt(retrain.id, is_follow_up=listing != result.files and listing.has_same_keys(result.files))
     if is_recorded:
         draft.update_snapshot(request.model, request.snapshot.name, key=listing.snapshot_key)
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:

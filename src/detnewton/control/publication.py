@@ -27,6 +27,11 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
         snapshot_key=attempt.files.snapshot_key,
         request_revision=retrain.request_revision,
     )
+    served = model.publication
+    if served and served.retrain_id == retrain.id and attempt.is_follow_up and not is_rollback:
+        # Like any repetition, a follow-up ends no queued retrain.
+        queued_revisions = (other.request_revision for other in draft.state.list_publishing(request.model))
+        publication = replace(publication, request_revision=min([retrain.request_revision, *queued_revisions]))
     if is_rollback:
         draft.update_model(request.model, watermarks=model.newest_times)
     if is_rollback or changes_label:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control import admission
-from detnewton.control.attempts import apply_listing, is_settled
+from detnewton.control.attempts import apply_listing, is_in_service, is_settled
 from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
@@ -27,7 +27,7 @@ def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
         allows_older=command.allows_older,
         allows_label_change=command.allows_label_change,
     )
-    if previous and previous.is_finished and is_repetition(state, previous, command.listing, command.allows_older):
+    if previous and previous.is_finished and is_repetition(state, previous, command):
         _confirm_publication(draft, previous, command.revision)
         return
     if previous and previous.request.manifest != request.manifest:
@@ -62,20 +62,28 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
     )
 
 
-def is_repetition(state: ClusterState, finished: Retrain, listing: Listing, allows_older: bool) -> bool:
-    """Return whether the outcome of `finished` also answers a request that has found `listing`."""
-    request, attempt = finished.request, finished.attempt
-    if isinstance(listing, FileSet) and is_settled(state, finished, attempt, listing):
+def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain) -> bool:
+    """Return whether the outcome of `finished` also answers `command`."""
+    request, attempt, files = finished.request, finished.attempt, command.listing
+    if not isinstance(files, FileSet) or attempt.files is None:
+        return False
+    if command.revision is not None and command.revision < finished.request_revision:
+        attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
+    if is_settled(state, finished, attempt, files):
         return True
-    if allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED or attempt.files is None:
+    if command.allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED:
         return False
-    model = state.get_model(request.model)
-    if not (admission.describe_rollback(model, request.snapshot) or admission.describe_queue_conflict(state, finished)):
-        return False
-    # It may not run again. Only a request with new data has to be told so.
-    return isinstance(listing, FileSet) and (
-        listing.snapshot_key == attempt.files.snapshot_key
-        and listing.window_keys.items() <= attempt.files.window_keys.items()
+    rollback = admission.describe_rollback(state.get_model(request.model), request.snapshot)
+    if is_in_service(state, finished, attempt):
+        if attempt.shard_errors and rollback:
+            return False  # The refusal names the permission that its follow-up needs.
+        if not attempt.shard_errors and files.has_same_keys(attempt.files):
+            # Other change times alone do not undo a decision or a queued request.
+            return bool(rollback or admission.find_last_queued(state, request.model))
+    # If it may not run again, only a request with new data has to be told so.
+    return bool(rollback or admission.describe_queue_conflict(state, finished)) and (
+        files.snapshot_key == attempt.files.snapshot_key
+        and files.window_keys.items() <= attempt.files.window_keys.items()
     )
 
 

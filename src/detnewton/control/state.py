@@ -77,6 +77,9 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The key of each complete older snapshot, including those that a verdict skips."""
     skipped_snapshots: dict[str, str] = {}
 
+    def has_same_keys(self, other: "FileSet | None") -> bool:
+        return other is not None and (self.snapshot_key, self.window_keys) == (other.snapshot_key, other.window_keys)
+
 
 class Origin(enum.StrEnum):
     REQUEST = "request"
@@ -110,7 +113,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     failed_check: FailedCheck | None = None
     """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
     is_follow_up: bool = False
-    """It repeats an attempt that left data out."""
+    """It repeats an attempt that left data out, or whose files had other change times."""
     error_count: int = 0
     """The unexpected exceptions of the attempts that it continues."""
     yielded_at: float | None = None
