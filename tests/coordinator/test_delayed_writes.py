@@ -117,11 +117,12 @@ def test_waiting_succeeds_only_if_the_retrains_model_is_in_service(start_cluster
     good = run_retrain(client, "hour-1")
     (data_directory / "hour-1").rename(data_directory / ".good")
     write_shards(data_directory / "hour-1", shard_count=2, seed=9)
-    assert run_retrain(client, "hour-1").id != good.id
+    corrected = run_retrain(client, "hour-1")
+    assert (corrected.id, corrected.attempt) == (good.id, 2) and corrected.version > good.version
     shutil.rmtree(data_directory / "hour-1")
     (data_directory / ".good").rename(data_directory / "hour-1")
     assert send_write(cluster, "retrains", {"snapshot": "hour-1"}) == (200, {"id": good.id})
-    assert client.wait_for_retrain(good.id).version == client.get_model().version
+    assert client.wait_for_retrain(good.id).version == client.get_model().version > corrected.version
 
     run_retrain(client, "hour-1", l2=1e-3)
     assert send_write(cluster, "retrains", {"snapshot": "hour-1"})[0] == 409

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import shutil
 import time
 from types import SimpleNamespace
@@ -12,24 +11,18 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton import Client
+from detnewton.api import Action
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from detnewton.nodes.coordinator import leader
-from detnewton.nodes.coordinator.follow_up import (
-    COVERAGE_ADVICE,
-    _find_request_time,
-    list_partial_retrains,
-    submit_follow_up,
-)
-from detnewton.nodes.coordinator.process import open_replica
-from detnewton.nodes.coordinator.records import RetrainRecord
-from detnewton.nodes.coordinator.return_watch import _select_probe_input
+from detnewton.control.planning import Observations, list_partial_retrains
+from detnewton.nodes.coordinator import leader, problems
+from tests.control.storage_world import REJECTED, StorageWorld
+from tests.coordinator.idle_leader import run_leader
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -41,16 +34,6 @@ def paths(tmp_path, request):
     ]
     (directory / "_SUCCESS").touch()
     return paths
-
-
-@contextlib.asynccontextmanager
-async def run_leader(config):
-    """Run the replica in this process, and yield its term."""
-    async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
-        await replica.history.catch_up(force=False)
-        task = tasks.create_task(replica.run())
-        yield await wait_until_async(lambda: replica.leader.term)
-        task.cancel()
 
 
 @pytest.fixture
@@ -83,54 +66,38 @@ async def run_with_workers(deployment, name, submit_retrain):
             return await wait_for_retrain(await submit_retrain())
 
 
+def list_partial_ids(term, delay_seconds=0.0):
+    return [retrain.id for retrain in list_partial_retrains(term.state, term.config, time.time() + delay_seconds)]
+
+
+async def start_follow_up(term, retrain_id):
+    """Report that the missing data has returned, and return the number of the retrain's current attempt."""
+    await term.execute_plan(Observations(returned_ids={retrain_id}))
+    return term.state.retrains[retrain_id].attempt.number
+
+
 async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(deployment, paths):
     config, client, run_worker, wait_for_retrain = deployment
     async with run_leader(config):
         with run_worker("large"):
             partial = await wait_for_retrain(await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01))
     async with run_leader(config) as term:
-        assert await list_partial_retrains(term, deadline_seconds=0.001) == []
-        [listed] = await list_partial_retrains(term, deadline_seconds=600)
-        assert (listed.record.id, listed.retrain.spec.settings.l2) == (partial.id, 0.01)
-        follow_up_id = await submit_follow_up(term, partial.id)
+        assert list_partial_ids(term, config.timing.deadline_seconds) == []
+        assert (list_partial_ids(term), partial.follow_up_id) == ([partial.id], None)
+        assert await start_follow_up(term, partial.id) == 2
     async with run_leader(config) as term:
-        assert await submit_follow_up(term, partial.id) is None
+        assert await start_follow_up(term, partial.id) == 2
         status = await asyncio.to_thread(client.get_retrain, partial.id)
-        assert status == replace(partial, follow_up_id=follow_up_id)
-        with run_worker("small"):
-            while not (await asyncio.to_thread(client.get_status)).workers:
-                await asyncio.sleep(0.02)
-            with run_worker("large"):
-                follow_up = await wait_for_retrain(follow_up_id)
+        assert (status.follow_up_id, status.attempt, status.finished_at) == (partial.id, 2, None)
+        follow_up = await run_with_workers(deployment, "small", lambda: asyncio.sleep(0, partial.id))
+        assert (follow_up.follow_up_id, follow_up.attempt) == (partial.id, 2)
         assert follow_up.gate.overall.current and follow_up.round_count < partial.round_count
         model = await asyncio.to_thread(client.get_model)
-        assert (model.retrain_id, model.coverage, model.l2) == (follow_up_id, 1, 0.01)
+        assert (model.retrain_id, model.coverage, model.l2) == (partial.id, 1, 0.01)
         assert compute_model_gap(model, paths) <= 1e-8
-        assert await list_partial_retrains(term, deadline_seconds=600) == []
-        assert await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01) == follow_up_id
-        assert term.queue.get_active() is None
-
-
-@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
-async def test_automatic_follow_up_does_not_publish_less_coverage(deployment):
-    config, client, *_ = deployment
-    async with run_leader(config):
-        partial = await run_with_workers(
-            deployment, "small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1")
-        )
-    async with run_leader(config) as term:
-        follow_up_id = await submit_follow_up(term, partial.id)
-        follow_up = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, follow_up_id))
-        assert follow_up.state == "failed" and "coverage" in follow_up.reason
-        assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
-        failed = term.queue.records[follow_up_id]
-        for changes in ({"reason": "no convergence in 50 rounds"}, {"late_cancellation_revision": 1}):
-            term.queue.records[follow_up_id] = replace(failed, **changes)
-            assert await list_partial_retrains(term, deadline_seconds=600) == []
-        term.queue.records[follow_up_id] = failed
-        assert await submit_follow_up(term, partial.id) == follow_up_id
-        await asyncio.to_thread(client.cancel_retrain, follow_up_id)
-        assert await list_partial_retrains(term, deadline_seconds=600) == []
+        assert list_partial_ids(term) == []
+        assert await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01) == partial.id
+        assert term.state.list_unfinished() == []
 
 
 def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, start_cluster, paths):
@@ -138,9 +105,10 @@ def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, 
     client = cluster.client
     cluster.kill_node("small")
     retrains = [client.wait_for_retrain(client.submit_retrain("hour-1")) for _ in range(3)]
-    assert [client.get_retrain(item.id).follow_up_id for item in retrains] == [retrains[1].id, retrains[2].id, None]
-    assert {client.get_retrain(item.id).state for item in retrains} == {"published"}
-    assert (client.get_model().retrain_id, client.get_model().missing_shards) == (retrains[2].id, ["small"])
+    retrain_id = retrains[0].id
+    assert [(item.attempt, item.follow_up_id) for item in retrains] == [(1, None), (2, retrain_id), (3, retrain_id)]
+    assert {(item.id, item.state) for item in retrains} == {(retrain_id, "published")}
+    assert (client.get_model().version, client.get_model().missing_shards) == (retrains[2].version, ["small"])
     cluster.stop()
     assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
 
@@ -182,39 +150,12 @@ def test_data_that_returns_after_a_partial_follow_up_starts_another(tmp_path, st
     assert compute_model_gap(model, paths) <= 1e-8
 
 
-@pytest.mark.parametrize(("first_index", "expected_time"), [(0, 100), (1, -math.inf)])
-def test_follow_ups_share_the_deadline_of_their_request(first_index, expected_time):
-    records = [
-        RetrainRecord(
-            id=str(index),
-            snapshot="hour",
-            settings=None,
-            submitted_at=100 + index,
-            follow_up_id=str(index + 1),
-            is_automatic_follow_up=index > 0,
-        )
-        for index in range(first_index, 3)
-    ]
-    assert _find_request_time({record.id: record for record in records}, records[-1]) == expected_time
-
-
-def test_follow_up_that_gets_a_new_id_keeps_the_deadline():
-    fields = {"request": {"follow_up_id": "alias"}, "alias": {"resolved_id": "last"}, "last": {}}
-    records = {
-        name: RetrainRecord(
-            id=name, snapshot="hour", settings=None, submitted_at=100 + index, is_automatic_follow_up=index > 0, **item
-        )
-        for index, (name, item) in enumerate(fields.items())
-    }
-    assert _find_request_time(records, records["last"]) == 100
-
-
 async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(monkeypatch):
-    partial = SimpleNamespace(record=SimpleNamespace(id="partial"), deadline=time.time() + 600)
+    partial = SimpleNamespace(id="partial", requested_at=time.time())
     monkeypatch.setattr(leader, "RETURN_WATCH_SECONDS", 0.01)
-    monkeypatch.setattr(leader, "list_partial_retrains", AsyncMock(return_value=[partial]))
+    monkeypatch.setattr(leader, "list_partial_retrains", Mock(return_value=[partial]))
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
-    replica = Mock(_use_driver=contextlib.nullcontext)
+    replica = Mock(_use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
     assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, None, None), 30) == "partial"
 
 
@@ -230,11 +171,11 @@ async def fail_follow_up(deployment, paths, change_older_snapshot):
     if change_older_snapshot:
         change_older_snapshot(older_directory / "large.parquet")
     async with run_leader(config) as term:
-        follow_up_id = await submit_follow_up(term, partial.id)
-        follow_up = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, follow_up_id))
-        assert follow_up.state == "failed" and follow_up.reason.endswith(COVERAGE_ADVICE), follow_up.reason
-        assert (follow_up.id != follow_up_id) == bool(change_older_snapshot)
-        assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
+        assert await start_follow_up(term, partial.id) == 2
+        status = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, partial.id))
+        assert (status.state, status.attempt, status.version) == ("published", 1, partial.version)
+        latest, published = [await asyncio.to_thread(client.get_model, name) for name in ("latest", "published")]
+        assert published.version == partial.version and latest.coverage < published.coverage
     return partial
 
 
@@ -246,42 +187,23 @@ def truncate_file(path):
     path.write_bytes(path.read_bytes()[:100])
 
 
-@pytest.mark.parametrize("change_older_snapshot", [None, correct_file])
+@pytest.mark.parametrize("change_older_snapshot", [None, correct_file, truncate_file])
 @pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
 async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, change_older_snapshot):
     config, client, run_worker, _ = deployment
     partial = await fail_follow_up(deployment, paths, change_older_snapshot)
     async with run_leader(config) as term:
-        assert [item.record.id for item in await list_partial_retrains(term, deadline_seconds=600)] == [partial.id]
-        revision = term.queue.control.revision
+        assert list_partial_ids(term) == [partial.id]
+        attempt_count = term.state.retrains[partial.id].attempt_count
         with run_worker("large"), run_worker("tiny"):
             await asyncio.sleep(3)
-            assert term.queue.control.revision == revision, "it was repeated although no data has returned"
+            assert term.state.retrains[partial.id].attempt_count == attempt_count, "no data has returned yet"
             with run_worker("small"):
                 model = await asyncio.to_thread(client.wait_for_model, partial.version, timeout_seconds=60)
-    assert (model.coverage, model.older_snapshots) == (1, ["hour-0"])
-    assert compute_model_gap(model, sorted(paths[0].parent.parent.glob("*/*.parquet"))) <= 1e-8
-
-
-@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
-async def test_cancellation_of_a_follow_up_that_failed_under_a_new_id_ends_the_chain(deployment, paths):
-    config, client, *_ = deployment
-    partial = await fail_follow_up(deployment, paths, correct_file)
-    async with run_leader(config) as term:
-        assert await list_partial_retrains(term, deadline_seconds=600)
-        await asyncio.to_thread(client.cancel_retrain, term.queue.records[partial.id].follow_up_id)
-        assert await list_partial_retrains(term, deadline_seconds=600) == []
-
-
-@expect_known_issue("the failed follow-up's verdicts are not stored, so its window cannot be probed")
-@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
-async def test_follow_up_that_skips_a_snapshot_and_loses_coverage_is_repeated(deployment, paths):
-    config, *_ = deployment
-    await fail_follow_up(deployment, paths, truncate_file)
-    async with run_leader(config) as term:
-        [partial] = await list_partial_retrains(term, deadline_seconds=600)
-        retrain = await _select_probe_input(term, config, partial)
-    check_expectation(retrain is not None, retrain)
+    older_names = [] if change_older_snapshot is truncate_file else ["hour-0"]
+    assert (model.coverage, model.older_snapshots) == (1, older_names)
+    older_paths = [paths[0].parent.with_name(name) / path.name for name in older_names for path in paths]
+    assert compute_model_gap(model, older_paths + paths) <= 1e-8
 
 
 def publish_shortened_window(start_cluster, paths, missing_shards):
@@ -298,16 +220,14 @@ def publish_shortened_window(start_cluster, paths, missing_shards):
     return cluster, partial
 
 
-@expect_known_issue("an automatic follow-up keeps the verdicts of the partial retrain")
 def test_follow_up_includes_an_older_snapshot_whose_clicks_were_missing(start_cluster, paths):
     cluster, partial = publish_shortened_window(start_cluster, paths, ["small"])
     cluster.restart_node("small")
     model = cluster.client.wait_for_model(partial.version, timeout_seconds=60)
     assert model.coverage == 1
-    check_expectation(model.older_snapshots == ["hour-0"], model.older_snapshots)
+    assert model.older_snapshots == ["hour-0"]
 
 
-@expect_known_issue("a repetition does not find a follow-up whose window is shorter than the request's")
 @pytest.mark.parametrize("paths", [{"large": 10_000, "small": 100, "tiny": 200}], indirect=True)
 def test_repetition_does_not_replace_a_complete_shortened_window_by_a_partial_model(start_cluster, paths):
     cluster, partial = publish_shortened_window(start_cluster, paths, ["small"])
@@ -316,4 +236,38 @@ def test_repetition_does_not_replace_a_complete_shortened_window_by_a_partial_mo
     assert client.wait_for_model(partial.version, timeout_seconds=60).coverage == 1
     cluster.kill_node("tiny")
     client.wait_for_retrain(client.submit_retrain("hour-1", window=2), timeout_seconds=60)
-    check_expectation(client.get_model().coverage == 1, client.get_model().coverage)
+    assert client.get_model().coverage == 1
+
+
+def list_problems(client):
+    return [(problem.retrain_id, problem.cause) for problem in client.get_status().problems]
+
+
+@pytest.mark.parametrize(("window", "option"), [(1, "weight"), (2, "offset"), (2, "weight")])
+def test_follow_up_keeps_the_failure_of_a_later_request(tmp_path, start_cluster, paths, window, option):
+    shutil.copytree(paths[0].parent, paths[0].parent.with_name("hour-0"))
+    cluster = start_cluster(tmp_path / "data", "--set=timing.disconnect_grace_seconds=0.2", replica_count=1)
+    client = cluster.client
+    cluster.kill_node("small")
+    partial = client.wait_for_retrain(client.submit_retrain("hour-1", window=window), timeout_seconds=60)
+    assert client.get_model().coverage < 1
+    failed_id = client.submit_retrain("hour-1", window=window, **{option: "absent"})
+    failed = client.wait_for_retrain(failed_id, timeout_seconds=60)
+    assert failed.state == "failed"
+    assert (failed.id, failed.reason) in list_problems(client)
+
+    cluster.restart_node("small")
+    follow_up_id = wait_until(lambda: client.get_retrain(partial.id).follow_up_id)
+    assert client.wait_for_retrain(follow_up_id, timeout_seconds=60).state == "published"
+    assert (failed.id, failed.reason) in list_problems(client)
+
+
+def test_status_names_the_missing_shards_of_a_rejected_retrain():
+    world = StorageWorld()
+    retrain_id = world.run_retrain("hour-3", REJECTED, coverage=0.95)
+    attempt = replace(world.get_attempt(retrain_id), gate=SimpleNamespace(violations=["clicks are missing"]))
+    retrain = replace(world.state.retrains[retrain_id], attempt=attempt)
+    model = SimpleNamespace(name="default", published=None)
+    (problem,) = problems._check_last_retrain(model, retrain, Action("submit it again:"))
+    assert problem.cause == "clicks are missing; it lacked shard-0"
+    assert problem.actions[0].text == "Once the missing data has returned, submit it again:"

@@ -30,7 +30,7 @@ def test_retrain_waits_for_a_snapshot_that_does_not_exist_yet(start_cluster, tmp
     paths = write_shards(tmp_path / "data" / "hour-2")
     (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
     status = wait_for_state(client, waiting_id, "published")
-    assert client.submit_retrain("hour-2") == status.id != waiting_id
+    assert client.submit_retrain("hour-2") == status.id == waiting_id
     assert [retrain.id for retrain in client.list_retrains()] == [status.id]
     assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
@@ -102,9 +102,11 @@ def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster
     leader = cluster.get_leader()
     url, token = cluster.get_node(leader)["url"], cluster.operator_token
     followers = [replica.name for replica in cluster.client.get_status().replicas if replica.name != leader]
+    cluster.pause_node("shard-0")  # The submission needs a majority too, so it precedes the fault.
+    retrain_id = send_request(f"{url}/v1/retrains", token, "POST", {"snapshot": "hour-1"})[1]["id"]
     for name in followers:
         cluster.pause_node(name)
-    retrain_id = send_request(f"{url}/v1/retrains", token, "POST", {"snapshot": "hour-1"})[1]["id"]
+    cluster.resume_node("shard-0")
 
     def is_delayed_by_the_write():
         status = send_request(f"{url}/v1/retrains/{retrain_id}", token)[1]
@@ -121,17 +123,20 @@ def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster
 
 
 def test_expired_record_is_still_published_only_once(start_cluster, tmp_path):
-    write_shards(tmp_path / "data" / "hour-0", shard_count=1)
+    for hour in (0, 1):
+        write_shards(tmp_path / "data" / f"hour-{hour}", shard_count=1, seed=hour)
     client = start_cluster(tmp_path / "data", replica_count=1).client
-    published = client.wait_for_retrain(client.submit_retrain("hour-0"))
-    for hour in range(1, 102):
+    published, served = (client.wait_for_retrain(client.submit_retrain(f"hour-{hour}")) for hour in (0, 1))
+    for hour in range(2, 103):
         last_id = client.submit_retrain(f"hour-{hour}", manifest=[{"shard": "absent", "row_count": 1, "weight_sum": 1}])
     assert published.id not in [retrain.id for retrain in client.list_retrains(limit=200)]
-    assert client.submit_retrain("hour-0") == published.id
+    assert client.submit_retrain("hour-1") == served.id
+    with pytest.raises(DetnewtonError, match="'hour-0' is older than 'hour-1'"):
+        client.submit_retrain("hour-0")
     expired = client.get_retrain(published.id)
     assert (expired.state, expired.version, expired.gate) == ("published", published.version, published.gate)
     status = client.get_status()
-    assert (status.retrain.id, status.queued_retrain_ids, status.latest_version) == (last_id, [], published.version)
+    assert (status.retrain.id, status.queued_retrain_ids, status.latest_version) == (last_id, [], served.version)
 
 
 def test_override_outlives_the_expired_record(start_cluster, tmp_path):

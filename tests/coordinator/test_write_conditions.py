@@ -86,7 +86,7 @@ def test_another_models_label_changes_no_id(start_pool, write_snapshot):
 
 def test_pause_ends_the_schedules_pending_retrain_until_it_resumes(cluster, write_snapshot):
     client = cluster.client
-    first = run_retrain(client, "hour-1")
+    first = run_retrain(client, "hour-1", logical_time=0)  # The schedule orders its constant name by the due time.
     schedule = {"enabled": True, "snapshot_pattern": "hour-2", "interval_seconds": 1e9}
     put_schedule(cluster, **schedule)
     retrain_id = wait_until(lambda: get_schedule(cluster).last_retrain_id)
@@ -123,7 +123,7 @@ def test_delayed_first_copy_of_a_submission_undoes_nothing(cluster, write_snapsh
     assert send_submission(revision, "hour-4") == 200
 
 
-def test_cancellation_and_resubmission_survive_the_change_of_id(cluster, write_snapshot):
+def test_cancellation_and_resubmission_survive_the_completion_of_the_snapshot(cluster, write_snapshot):
     client, body = cluster.client, {"snapshot": "hour-2"}
     write_snapshot("hour-2", is_complete=False)
     submission_revision = read_revision(cluster)
@@ -138,7 +138,7 @@ def test_cancellation_and_resubmission_survive_the_change_of_id(cluster, write_s
     assert client.submit_retrain("hour-2") == pending_id
     cluster.pause_node(get_worker_name(cluster))
     write_snapshot("hour-2")
-    wait_until(lambda: client.get_retrain(pending_id).id != pending_id)
+    wait_until(lambda: client.get_retrain(pending_id).progress)
     for query in ("", f"?revision={cancellation_revision}"):
         assert send_write(cluster, f"retrains/{pending_id}/cancel{query}")[0] == 409
     cluster.resume_node(get_worker_name(cluster))
@@ -146,7 +146,8 @@ def test_cancellation_and_resubmission_survive_the_change_of_id(cluster, write_s
 
 
 def test_pending_retrains_of_unordered_names_keep_the_order_of_their_requests(cluster, write_snapshot):
-    retrain_ids = {name: cluster.client.submit_retrain(name) for name in ("Mon-23", "Tue-00")}
+    run_retrain(cluster.client, "hour-1")
+    retrain_ids = {name: cluster.client.submit_retrain(name, allow_older=True) for name in ("Mon-23", "Tue-00")}
     for name, retrain_id in retrain_ids.items():
         write_snapshot(name)
         assert cluster.client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"

@@ -5,23 +5,27 @@ A write is delivered at once, late, twice or never. The test takes the place of 
 
 import asyncio
 import random
+import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
 
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.formats.reports import RetrainState
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator import leader, operations
+from detnewton.control import commands
 from detnewton.control.errors import ApiError
+from detnewton.control.planning import Activity, Observations
+from detnewton.control.state import Retrain
+from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator import leader, operations
 from detnewton.nodes.coordinator.process import open_replica
-from detnewton.nodes.coordinator.records import RetrainInput
+from detnewton.nodes.coordinator.retrain_lookup import find_retrain
 from detnewton.nodes.coordinator.schedule import ScheduleRunner
-from detnewton.nodes.coordinator.stored_state import read_input, read_record
+from detnewton.nodes.coordinator.snapshot_watch import observe_listing
 from detnewton.storage.archive.entry import Channel
-from tests.history.replicas import build_commit
+from tests.coordinator.idle_leader import build_request, list_running_ids, publish_active_retrain
 from tests.support.waiting import wait_until_async
 
 STEP_COUNT = 500
@@ -44,9 +48,10 @@ class Request:
 
 
 def get_job(value):
-    """`value` is a record or a model."""
-    settings = getattr(value, "settings", value)
-    return Job(int(value.snapshot.removeprefix("hour-")), settings.l2, settings.label)
+    """`value` is a retrain or a model."""
+    if isinstance(value, Retrain):
+        return Job(value.request.snapshot.time.value, value.request.settings.l2, value.request.settings.label)
+    return Job(int(value.snapshot.removeprefix("hour-")), value.l2, value.label)
 
 
 class Reference:
@@ -118,8 +123,11 @@ class Simulation:
     def term(self):
         return self.replica.leader.term
 
+    def get_time(self):
+        return float(self.reference.now)
+
     def list_open_jobs(self):
-        return {get_job(record) for record in self.term.queue.list_unfinished_publishing("default")}
+        return {get_job(retrain) for retrain in self.term.state.list_publishing("default")}
 
     async def read_published_version(self):
         return getattr(await self.term.log.read_channel(Channel.PUBLISHED), "version", 0)
@@ -134,13 +142,14 @@ class Simulation:
         options = {name: self.random.random() < 0.25 for name in ("allows_older", "allows_label_change")}
         target = choose([{}] * 8 + [{"publish": False}, {"model": "other"}])
         label = choose(["x1", "x2"]) if "model" in target else job.label
-        settings = TrainingSettings(l2=job.l2, label=label, window=self.config.training.window)
-        spec = RetrainSpec(snapshot=f"hour-{job.hour}", manifest=[], settings=settings, **target)
-        retrain = RetrainInput(spec=spec, marker="_SUCCESS", revision=revision, **options)
+        settings = {"l2": job.l2, "label": label, "window": self.config.training.window}
+        request = build_request(self.term.state, f"hour-{job.hour}", **target, **settings)
+        request = structs.replace(request, markers=("_SUCCESS",))
+        command = commands.SubmitRetrain(request, "", revision=revision, **options)
 
         async def submit_retrain():
             was_open = job in self.list_open_jobs()
-            retrain_id = await operations.submit_retrain(self.term, self.config.snapshots, retrain)
+            retrain_id = await operations.submit_retrain(self.term, command)
             if not target and job in self.list_open_jobs():
                 self.retrain_ids.append(retrain_id)
                 self.reference.accept_request(job, Request(sent_at=sent_at, **options), not was_open)
@@ -153,10 +162,10 @@ class Simulation:
         retrain_id = self.random.choice(self.retrain_ids[-3:] or ["unknown"])
 
         async def cancel_retrain():
-            record = await read_record(self.term.store, self.term.log, retrain_id)
+            retrain = await find_retrain(self.term.state, self.term.log, retrain_id)
             await operations.cancel_retrain(self.term, retrain_id, revision)
-            if not record.is_finished and get_job(record) not in self.list_open_jobs():
-                self.reference.cancel_retrain(get_job(record), sent_at)
+            if not retrain.is_finished and get_job(retrain) not in self.list_open_jobs():
+                self.reference.cancel_retrain(get_job(retrain), sent_at)
                 return "cancellation"
             return None
 
@@ -186,8 +195,8 @@ class Simulation:
         settings = ScheduleSettings(enabled=self.random.random() < 0.6, interval_seconds=1, preload_seconds=0)
 
         async def set_schedule():
-            is_changed = settings != self.term.queue.control.schedule.override
-            await operations.set_schedule(self.term, self.config, "default", settings, revision)
+            is_changed = settings != self.term.state.get_model("default").schedule.override
+            await self.term.execute_command(commands.SetSchedule("default", settings, revision=revision))
             if is_changed:
                 self.reference.set_schedule(settings.enabled, sent_at)
             return "schedule change" if is_changed else None
@@ -196,13 +205,13 @@ class Simulation:
 
     def create_firing(self, _revision, sent_at):
         """A delay stands for a stalled listing, after the schedule has read its settings."""
-        settings = self.term.queue.control.schedule.override
+        settings = self.term.state.get_model("default").schedule.override
 
         async def fire_schedule():
             if settings is None or not settings.enabled:
                 return None
             old_jobs = self.list_open_jobs()
-            await ScheduleRunner(self.term, self.config, "default")._process_due_times(settings, self.reference.now)
+            await ScheduleRunner(self.term, "default", {}).run_step(settings, self.get_time())
             for job in self.list_open_jobs() - old_jobs:
                 self.reference.accept_request(job, Request(sent_at=sent_at, is_scheduled=True), True)
                 return "firing"
@@ -219,19 +228,17 @@ class Simulation:
         self.deployment.write_snapshot(f"hour-{hour}")
 
     async def run_resolution(self):
-        if waiting_ids := self.term.queue.control.waiting_ids:
-            record = self.term.queue.records[self.random.choice(waiting_ids)]
-            retrain = await read_input(self.term.store, record.id)
-            await operations._resolve_retrain(self.term, self.config.snapshots, record, retrain)
-            return "resolution" if self.term.queue.records[record.id].resolved_id else None
+        if waiting := [retrain for retrain in self.term.state.list_unfinished() if not retrain.is_runnable]:
+            retrain = self.random.choice(waiting)
+            listings = {(retrain.id, retrain.attempt.number): await observe_listing(self.term, retrain.request)}
+            await self.term.execute_plan(Observations(listings=listings))
+            return "resolution" if self.term.state.retrains.get(retrain.id, retrain).is_runnable else None
         return None
 
     async def run_yield(self):
-        async with self.term.lock_queue() as queue:
-            has_successor = queue.find_successor() is not None
-            queue.yield_active("no worker", float(self.reference.now))
-            await self.term.save_changes()
-        return "yield" if has_successor else None
+        running_ids = list_running_ids(self.term)
+        await self.term.execute_plan(Observations(activities=dict.fromkeys(running_ids, Activity("no worker", 1000.0))))
+        return "yield" if list_running_ids(self.term) != running_ids else None
 
     async def run_failover(self):
         old_term = self.term
@@ -240,22 +247,18 @@ class Simulation:
         return "failover"
 
     async def run_last_round(self):
-        if (record := self.term.queue.get_active()) is None:
+        if (retrain := next(iter(self.term.state.list_running()), None)) is None:
             return None
-        state = self.random.choice([RetrainState.PUBLISHED] * 4 + [RetrainState.REJECTED])
-        version, job = await self.term.read_head_version() + 1, get_job(record)
-        commit = build_commit(version, state=state, retrain_id=record.id)
-        model = structs.replace(commit.model, snapshot=record.snapshot, l2=job.l2, label=job.label)
+        state, job = self.random.choice([RetrainState.PUBLISHED] * 4 + [RetrainState.REJECTED]), get_job(retrain)
         try:
-            async with self.term.lock_queue():
-                await self.term.save_commit(structs.replace(commit, model=model), 0.0)
+            version = await publish_active_retrain(self.term, state, l2=job.l2, label=job.label)
         except ApiError as error:
-            await leader._fail_retrain(self.term, record, error)
+            await leader._end_attempt(self.term, retrain, error)
             return None
-        if record.model != "default":
+        if retrain.request.model != "default":
             return None
-        self.versions[state if record.publish else RetrainState.CANDIDATE].append((version, record.id))
-        if record.publish and state is RetrainState.PUBLISHED:
+        self.versions[state if retrain.request.publish else RetrainState.CANDIDATE].append((version, retrain.id))
+        if retrain.request.publish and state is RetrainState.PUBLISHED:
             self.reference.publish_retrain(job)
             return "publication"
         return None
@@ -266,7 +269,7 @@ class Simulation:
 
     async def run_write(self):
         creator = self.random.choice(self.list_creators())
-        write = creator(self.term.queue.control.revision, self.reference.now - 1)
+        write = creator(self.term.state.revision, self.reference.now - 1)
         is_prompt, late_count = self.random.choice([(True, 0), (True, 0), (True, 1), (False, 1), (False, 0)])
         self.delayed_writes += [write] * late_count
         try:
@@ -302,7 +305,7 @@ async def run_simulation(simulation_type, deployment, monkeypatch, seed):
     async def wait_forever(*_arguments):
         await asyncio.Future()
 
-    for owner, name in [(leader.Leader, "_run_queue"), (leader, "resolve_waiting_retrains"), (leader, "run_schedules")]:
+    for owner, name in [(leader.Leader, "_run_queue"), (leader, "watch_snapshots"), (leader, "run_schedules")]:
         monkeypatch.setattr(owner, name, wait_forever)
     monkeypatch.setattr(leader, "CAMPAIGN_BACKOFF_SECONDS", 0.0)
     async with open_replica(deployment.config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
@@ -310,6 +313,8 @@ async def run_simulation(simulation_type, deployment, monkeypatch, seed):
         task = tasks.create_task(replica.run())
         await wait_until_async(lambda: replica.leader.term)
         simulation = simulation_type(replica, deployment, seed)
+        clock = SimpleNamespace(time=simulation.get_time, monotonic=time.monotonic)
+        monkeypatch.setattr("detnewton.nodes.coordinator.term.time", clock)
         for _ in range(STEP_COUNT):
             await simulation.run_step()
         task.cancel()

@@ -1,4 +1,4 @@
-"""The sequences of `test_write_sequences.py` with the remaining writes, and with changing ids and expiring records."""
+"""The sequences of `test_write_sequences.py` with the remaining writes, changing windows and expiring retrains."""
 
 from types import SimpleNamespace
 
@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.api import ConnectionState, ForgetRequest
-from detnewton.nodes.coordinator import operations, queue
+from detnewton.control import commands, outcomes
 from detnewton.control.errors import ApiError
 from detnewton.retrain.messages import WorkerIdentity
 from tests.coordinator.test_write_sequences import Reference, Simulation, run_simulation
@@ -52,8 +52,8 @@ class ExtendedSimulation(Simulation):
         snapshot = f"hour-{self.choose_hour()}"
 
         async def preload_snapshot():
-            is_changed = snapshot != self.term.queue.control.schedule.preloaded_snapshot
-            await operations.preload_snapshot(self.term, snapshot, revision)
+            is_changed = snapshot != self.term.state.preloaded_snapshot
+            await self.term.execute_command(commands.PreloadSnapshot(snapshot, revision=revision))
             if is_changed:
                 assert sent_at >= self.reference.preload_time, "it undoes a preload"
                 self.reference.preload_time = self.reference.now
@@ -63,8 +63,8 @@ class ExtendedSimulation(Simulation):
 
     def create_schedule_reset(self, revision, sent_at):
         async def reset_schedule():
-            is_changed = self.term.queue.control.schedule.override is not None
-            await operations.set_schedule(self.term, self.config, "default", None, revision)
+            is_changed = self.term.state.get_model("default").schedule.override is not None
+            await self.term.execute_command(commands.SetSchedule("default", None, revision=revision))
             if is_changed:
                 self.reference.set_schedule(False, sent_at)
             return "schedule reset" if is_changed else None
@@ -73,7 +73,7 @@ class ExtendedSimulation(Simulation):
 
     def create_forget(self, revision, sent_at):
         async def forget_workers():
-            workers = await self.workers.forget_workers(ForgetRequest(), revision, self.term.queue.control.revision)
+            workers = await self.workers.forget_workers(ForgetRequest(), revision)
             for worker in workers:
                 assert sent_at >= self.reference.disconnect_times.pop(worker.worker), "it hides a later failure"
             return "forget" if workers else None
@@ -106,7 +106,7 @@ class ExtendedSimulation(Simulation):
         self.workers.record_disconnect(SimpleNamespace(identity=WorkerIdentity(name, "site", name)))
         self.reference.disconnect_times[name] = self.reference.now
         await self.wait_for_disconnections()
-        await self.workers._save_workers()
+        await self.workers._save_connections()
 
     async def run_failover(self):
         effect = await super().run_failover()
@@ -124,8 +124,8 @@ class ExtendedSimulation(Simulation):
 
 @pytest.mark.parametrize("seed", range(6))
 async def test_no_sequence_of_writes_depends_on_an_id_or_a_record(deployment, tmp_path, monkeypatch, seed):
-    """With a window, a late snapshot changes the id of its successor's retrain."""
-    monkeypatch.setattr(queue, "RETAINED_RECORD_COUNT", 4)
+    """With a window, a late snapshot changes the files of its successor's retrain."""
+    monkeypatch.setattr(outcomes, "RETAINED_RECORD_COUNT", 4)
     deployment.config = replace(deployment.config, training=replace(deployment.config.training, window=2))
     deployment.change_mode = lambda name: (tmp_path / "data" / name / "part.parquet").chmod(0o600)
     counts = await run_simulation(ExtendedSimulation, deployment, monkeypatch, seed)
