@@ -1,24 +1,14 @@
 from msgspec.structs import replace
 
-from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.control.state import LogicalTime, SnapshotId, TrainingRequest
+from detnewton.formats.settings import TrainingSettings
 
-RELEASE_0_1_ID = "c2aa67923b3d852711afaf28"
-MANIFEST = [ManifestEntry(shard=shard, row_count=10, weight_sum=10.0) for shard in "ba"]
-SPEC = RetrainSpec(snapshot="hour-1", manifest=MANIFEST, settings=TrainingSettings(features=("x*",)))
-
-
-class ExtendedSettings(TrainingSettings, frozen=True, kw_only=True):
-    added_number: float = 0.0
-    added_list: list[str] = []  # noqa: RUF012
+RELEASE_0_5_ID = "056bc13729cb8727d32cdf83"
 
 
-def test_added_field_changes_the_id_only_when_it_is_set():
-    settings = ExtendedSettings(features=("x*",))
-    assert SPEC.compute_id() == replace(SPEC, settings=settings).compute_id() == RELEASE_0_1_ID
-    changed_specs = [
-        replace(SPEC, settings=replace(settings, added_number=1.0)),
-        replace(SPEC, settings=replace(settings, added_list=["a"])),
-        replace(SPEC, model="other"),
-        replace(SPEC, publish=False),
-    ]
-    assert len({RELEASE_0_1_ID, *(spec.compute_id() for spec in changed_specs)}) == 5
+def test_id_of_a_request_is_stable_across_releases():
+    snapshot, settings = SnapshotId("hour-1", LogicalTime("hour-%N", 1)), TrainingSettings(features=("x*",))
+    request = TrainingRequest(snapshot=snapshot, settings=settings)
+    assert request.compute_id() == RELEASE_0_5_ID
+    changes = [{"settings": replace(settings, l1=1.0)}, {"model": "other"}, {"publish": False}]
+    assert len({RELEASE_0_5_ID, *(replace(request, **change).compute_id() for change in changes)}) == 4

@@ -133,6 +133,11 @@ def add_dialect_options(parser: argparse.ArgumentParser) -> None:
         "--decimal", choices=[".", ","], metavar="CHARACTER", help="'.' or ',' (default: detected for each column)"
     )
     group.add_argument("--encoding", metavar="NAME", help="such as cp1252 (default: UTF-8, or by the byte order mark)")
+    group.add_argument(
+        "--escapes",
+        choices=["none", "quoted", "all"],
+        help="fields with backslash escapes: none (standard), quoted (Spark) or all (MySQL) (default: detected)",
+    )
 
 
 def add_data_options(parser: argparse.ArgumentParser) -> None:
@@ -203,6 +208,13 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
     )
     group.add_argument(
         "--gate", action=argparse.BooleanOptionalAction, help="reject a clearly worse model (default: on)"
+    )
+    group.add_argument(
+        "--segments",
+        type=_split_list,
+        action="extend",
+        metavar="COLUMNS",
+        help="comma-separated columns that are not features, but whose clicks the gate checks by value",
     )
     group.add_argument(
         "--gate-min-click-ratio", type=float, metavar="RATIO", help="reject below this share of the expected clicks"

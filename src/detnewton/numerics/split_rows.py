@@ -5,7 +5,7 @@ data. Threads process whole slices and the results are added in order, so they d
 """
 
 import math
-from functools import cache
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +36,14 @@ class SliceSums(NamedTuple):
     """Of every row, held-out ones included, in float32."""
 
 
+class SegmentColumn(NamedTuple):
+    """A column of the setting `segments`."""
+
+    names: list[str]
+    codes: np.ndarray
+    """Each row's index in `names`, or their number if the row has another value."""
+
+
 class RowSlice:
     """Remembers its results at the points of the last call, which the next round mostly asks for again."""
 
@@ -45,6 +53,11 @@ class RowSlice:
         """What the model in service adds to each row's margin at `RoundTask.current_point`."""
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
+        self.segment_columns: list[SegmentColumn] = []
+
+    @cached_property
+    def max_click_weight(self) -> float:
+        return float((self.block.weights * self.block.labels).max())
 
     def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         keys = [point.tobytes() for point in points]
@@ -79,11 +92,19 @@ class SplitRows:
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
 
+    def add_segment_column(self, column: SegmentColumn) -> None:
+        for part, codes in self._divide_values(column.codes):
+            part.segment_columns.append(SegmentColumn(column.names, codes))
+        self.byte_count += column.codes.nbytes
+
     def set_corrections(self, corrections: np.ndarray) -> None:
-        bounds = np.cumsum([part.block.row_count for part in self.slices])
-        for part, values in zip(self.slices, np.split(corrections, bounds[:-1]), strict=True):
+        for part, values in self._divide_values(corrections):
             part.corrections = values
         self.byte_count += corrections.nbytes
+
+    def _divide_values(self, row_values: np.ndarray) -> list[tuple[RowSlice, np.ndarray]]:
+        bounds = np.cumsum([part.block.row_count for part in self.slices])
+        return list(zip(self.slices, np.split(row_values, bounds[:-1]), strict=True))
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
