@@ -156,7 +156,7 @@ async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(mon
     monkeypatch.setattr(leader, "list_partial_retrains", Mock(return_value=[partial]))
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
     replica = Mock(_use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
-    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, None, None), 30) == "partial"
+    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock(), None), 30) == "partial"
 
 
 async def fail_follow_up(deployment, paths, change_older_snapshot):
@@ -206,22 +206,25 @@ async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, chan
     assert compute_model_gap(model, older_paths + paths) <= 1e-8
 
 
-def publish_shortened_window(start_cluster, paths, missing_shards):
-    """Return the cluster and its partial retrain. That has skipped hour-0, whose clicks only `small` has."""
-    shutil.copytree(paths[0].parent, directory := paths[0].parent.with_name("hour-0"))
+def move_clicks_to_small_shard(path):
     is_click = (columns := build_columns(3000))["label"] == 1
     for shard, rows in {"large": ~is_click, "small": is_click}.items():
-        write_columns(directory / f"{shard}.parquet", {name: cells[rows] for name, cells in columns.items()})
+        write_columns(path.with_stem(shard), {name: cells[rows] for name, cells in columns.items()})
+
+
+def publish_shortened_window(start_cluster, paths, change_older_snapshot):
+    """Return the cluster and its retrain, which lacks the shard `small` and has skipped hour-0."""
+    shutil.copytree(paths[0].parent, directory := paths[0].parent.with_name("hour-0"))
+    change_older_snapshot(directory / "large.parquet")
     cluster = start_cluster(paths[0].parents[1], "--set=timing.disconnect_grace_seconds=0.2", replica_count=1)
-    for name in missing_shards:
-        cluster.kill_node(name)
+    cluster.kill_node("small")
     partial = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-1", window=2), timeout_seconds=60)
     assert (partial.state, list(partial.skipped_snapshots)) == ("published", ["hour-0"])
     return cluster, partial
 
 
 def test_follow_up_includes_an_older_snapshot_whose_clicks_were_missing(start_cluster, paths):
-    cluster, partial = publish_shortened_window(start_cluster, paths, ["small"])
+    cluster, partial = publish_shortened_window(start_cluster, paths, move_clicks_to_small_shard)
     cluster.restart_node("small")
     model = cluster.client.wait_for_model(partial.version, timeout_seconds=60)
     assert model.coverage == 1
@@ -230,7 +233,7 @@ def test_follow_up_includes_an_older_snapshot_whose_clicks_were_missing(start_cl
 
 @pytest.mark.parametrize("paths", [{"large": 10_000, "small": 100, "tiny": 200}], indirect=True)
 def test_repetition_does_not_replace_a_complete_shortened_window_by_a_partial_model(start_cluster, paths):
-    cluster, partial = publish_shortened_window(start_cluster, paths, ["small"])
+    cluster, partial = publish_shortened_window(start_cluster, paths, truncate_file)
     client = cluster.client
     cluster.restart_node("small")
     assert client.wait_for_model(partial.version, timeout_seconds=60).coverage == 1

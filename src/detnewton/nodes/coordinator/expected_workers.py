@@ -81,8 +81,10 @@ class ExpectedWorkers:
             return replace(worker, state=state, error=errors.get(worker.worker, ""))
 
         # A disconnected worker is listed as unresponsive until that is recorded, because only then can it be forgotten.
-        state = self._term.state
-        workers = merge_workers(state, describe_connections(self._hub.get_workers()), time.time()).values()
+        state, connected = self._term.state, describe_connections(self._hub.get_workers())
+        departed = describe_connections(self._departed_workers)
+        names |= {item.worker for item in departed} - {item.worker for item in connected}
+        workers = merge_workers(state, departed + connected, time.time()).values()
         return [w.status if 0 < w.disconnect_revision <= state.revision else describe_worker(w.status) for w in workers]
 
     async def forget_workers(self, request: ForgetRequest, revision: int | None) -> list[WorkerStatus]:
@@ -104,8 +106,8 @@ class ExpectedWorkers:
 
     async def _save_connections(self) -> None:
         connected = describe_connections([*self._departed_workers, *self._hub.get_workers()])
-        if self._departed_workers:
+        if departed_count := len(self._departed_workers):
             self._has_disconnected.set()
-        self._departed_workers = []
         if merge_workers(self._term.state, connected, time.time()) != self._term.state.workers:
             await self._term.execute_command(UpdateWorkers(connected))
+        del self._departed_workers[:departed_count]

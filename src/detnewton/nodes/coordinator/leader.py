@@ -103,6 +103,8 @@ class Leader:
         self._runner: RetrainRunner | None = None
         self._driver: MachineDriver | None = None
         self._planner = Planner()
+        self._early_departures: list[ConnectedWorker] | None = None
+        """While a term reads its state: the workers that have disconnected since the election."""
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self.expected_workers:
@@ -113,6 +115,8 @@ class Leader:
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
             self.expected_workers.record_disconnect(worker)
+        elif self._early_departures is not None:
+            self._early_departures.append(worker)
         if self.term and worker.identity.shard is None:
             self._planner.memory_limits.record_departure(worker.identity.name)
         if self._driver:
@@ -176,10 +180,16 @@ class Leader:
             await asyncio.sleep(CAMPAIGN_BACKOFF_SECONDS)
 
     async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
-        state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-        term = LeaderTerm(leadership, log, state, self._config, self._metrics)
-        self.expected_workers = ExpectedWorkers(self.hub, term)
-        await term.execute_plan()
+        self._early_departures = []
+        try:
+            state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics)
+            self.expected_workers = ExpectedWorkers(self.hub, term)
+            await term.execute_plan()
+            for worker in self._early_departures:
+                self.expected_workers.record_disconnect(worker)
+        finally:
+            self._early_departures = None
         self.term = term
         self.term_starts.notify_waiters()
         try:
