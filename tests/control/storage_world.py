@@ -46,8 +46,8 @@ class StorageWorld(World):
         self.listings = self.listings | dict.fromkeys(names, "it has no marker")
 
     def run_retrain(self, name, state=PUBLISHED, coverage=1.0, **options):
-        assert (retrain_id := self.submit(name, **options)), self.refusal
-        assert self.get_running_id() == retrain_id
+        retrain_id = self.submit(name, **options)
+        assert self.get_running_id() == retrain_id, self.refusal
         self.finish(state, coverage)
         return retrain_id
 

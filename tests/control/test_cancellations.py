@@ -66,7 +66,8 @@ def test_repetition_outlasts_a_cancellation_only_if_it_was_sent_after_it(world, 
 
 @pytest.mark.parametrize("has_other_files", [False, True])
 def test_second_cancellation_ends_a_resubmission_unless_it_was_sent_before_it(world, has_other_files):
-    assert world.cancel_retrain(retrain_id := world.submit("hour-2"), has_revision=False)
+    retrain_id = world.submit("hour-2")
+    assert world.cancel_retrain(retrain_id, has_revision=False)
     index = world.delay_cancellation(retrain_id)
     world.remove_marker("hour-2")
     if has_other_files:

@@ -102,7 +102,8 @@ def test_other_retrains_neither_supersede_nor_delay_the_default_model(world, tar
     waiting_id = world.submit("hour-0")
     for index in range(MAX_QUEUED_COUNT):
         assert world.submit("hour-2", l2=float(index), **target)
-    assert waiting_id in (other_ids := world.list_queued_ids())
+    other_ids = world.list_queued_ids()
+    assert waiting_id in other_ids
     other_ids.remove(waiting_id)
     for name in ("hour-1", "hour-3"):
         assert world.submit(name) == world.get_running_id()

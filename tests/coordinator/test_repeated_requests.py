@@ -92,7 +92,7 @@ def test_repetition_after_a_restore_keeps_the_retrain_that_followed_a_revert(tmp
 @pytest.mark.parametrize("is_revert", [True, False])
 async def test_repetition_is_refused_after_any_number_of_publications(deployment, tmp_path, monkeypatch, is_revert):
     """An operator goes back from hour-40 to hour-0, and retrains 30 hours. Then retention shortens the window."""
-    monkeypatch.setattr(outcomes, "RETAINED_RECORD_COUNT", 2)
+    monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 2)
     for hour in range(42):
         deployment.write_snapshot(f"hour-{hour}")
     async with run_idle_leader(deployment.config) as term:
@@ -101,7 +101,7 @@ async def test_repetition_is_refused_after_any_number_of_publications(deployment
         withdrawn_id = await submit_snapshot(term, deployment, "hour-40", window=50)
         await publish_active_retrain(term)
         if is_revert:
-            await operations.revert_model(term, first_version, term.queue.control.revision)
+            await operations.revert_model(term, first_version, term.state.revision)
         for hour in range(1, 31):
             await submit_snapshot(term, deployment, f"hour-{hour}", allows_older=True)
             await publish_active_retrain(term)

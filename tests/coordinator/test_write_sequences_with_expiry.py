@@ -125,7 +125,7 @@ class ExtendedSimulation(Simulation):
 @pytest.mark.parametrize("seed", range(6))
 async def test_no_sequence_of_writes_depends_on_an_id_or_a_record(deployment, tmp_path, monkeypatch, seed):
     """With a window, a late snapshot changes the files of its successor's retrain."""
-    monkeypatch.setattr(outcomes, "RETAINED_RECORD_COUNT", 4)
+    monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 4)
     deployment.config = replace(deployment.config, training=replace(deployment.config.training, window=2))
     deployment.change_mode = lambda name: (tmp_path / "data" / name / "part.parquet").chmod(0o600)
     counts = await run_simulation(ExtendedSimulation, deployment, monkeypatch, seed)
