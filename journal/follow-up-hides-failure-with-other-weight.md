@@ -10,3 +10,5 @@ snapshots, which also cover the label and the weight column, so the same files l
 **Not built.** The records would need keys that cover only the files. The failed retrain's own record still has its state and reason.
 
 **Test.** `test_follow_up_keeps_the_failure_of_a_later_request` in `tests/coordinator/test_requests_beside_follow_ups.py` has an expected failure and two controls.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

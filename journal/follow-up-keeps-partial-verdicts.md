@@ -15,3 +15,5 @@ deadline and the probe had to change too. A tester found three new bugs, of whic
 - After a cancelled repetition, the follow-up failed with "its files have changed".
 
 **Test.** The expected failure `test_follow_up_includes_an_older_snapshot_whose_clicks_were_missing` in `tests/coordinator/test_follow_up.py`.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

@@ -10,3 +10,5 @@ If the request was repeated just before the first worker returned, the second on
 **Not built.** `_merge_request` could set `repeated_at` for an operator's request. `status` reports the partial model, and one more request replaced it.
 
 **Test.** `test_follow_ups_have_the_deadline_of_a_repeated_request` in `tests/coordinator/test_requests_beside_follow_ups.py` has an expected failure and a control.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

@@ -10,3 +10,5 @@
 that caused the revert, replace the chosen model. The changelog has the upgrade step.
 
 **Test.** `test_new_files_need_no_revision_after_a_revert` in `tests/coordinator/test_concurrent_decisions.py` is an expected failure.
+
+Closed by the watermark: the request needs a later `--allow-older`, and is told so. [The successor table](control-test-successors.md) names the test.

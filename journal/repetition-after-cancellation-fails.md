@@ -15,3 +15,5 @@ Once the files appeared, it failed as cancelled.
 
 **Open.** Without a revision, the request still gets 200 and fails later, where the manual promises a 409 at once.
 `test_plain_repetition_after_a_cancellation_is_refused_at_once` is an expected failure.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

@@ -9,3 +9,5 @@
 **Failed attempt.** [Giving the follow-up the request's window](follow-up-keeps-partial-verdicts.md) cured the simplest case, and caused worse ones.
 
 **Test.** The expected failure `test_repetition_does_not_replace_a_complete_shortened_window_by_a_partial_model` in `tests/coordinator/test_follow_up.py`.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

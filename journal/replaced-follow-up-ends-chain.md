@@ -20,3 +20,5 @@ and the coverage check like the first.
 **Still open.** The follow-up is not repeated if it skipped a damaged or unfit snapshot, or if the files change again while no watch runs, as during another
 retrain. A failed follow-up's input is deleted, so its window cannot be listed again. A probe of the longer window could report a gain that the shorter
 one lacks, and loop. The last test of that file is an expected failure.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

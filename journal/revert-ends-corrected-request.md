@@ -14,3 +14,5 @@
 
 **Still open.** A correction of only an older snapshot of the window is ended as before, and the next test is an expected failure. That follow-up
 has `keeps_coverage`, so as an ordinary retrain it would not be repeated after a loss of coverage.
+
+Closed by the watermark: the request needs a later `--allow-older`, and is told so. [The successor table](control-test-successors.md) names the test.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Open.** After a first manifest, the resubmission has another id, and continues. `test_second_cancellation_ends_a_resubmission_with_a_first_manifest` is an expected failure.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

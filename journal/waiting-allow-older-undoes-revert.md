@@ -17,3 +17,5 @@ does not end a runnable repetition. The same file has an expected failure for ea
 
 **Cost.** Such a request is refused as older if a newer snapshot is queued or published before its files appear. That also hits a skipped snapshot
 that was never published, for which `test_revert_keeps_the_allow_older_of_a_skipped_snapshot` is an expected failure.
+
+Fixed by the state machine in `control/`. [The successor table](control-test-successors.md) names the test.

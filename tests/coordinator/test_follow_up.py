@@ -109,6 +109,7 @@ def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, 
     assert [(item.attempt, item.follow_up_id) for item in retrains] == [(1, None), (2, retrain_id), (3, retrain_id)]
     assert {(item.id, item.state) for item in retrains} == {(retrain_id, "published")}
     assert (client.get_model().version, client.get_model().missing_shards) == (retrains[2].version, ["small"])
+    assert [item.id for item in client.list_retrains()] == [retrain_id]
     cluster.stop()
     assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
 

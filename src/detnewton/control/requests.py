@@ -65,7 +65,7 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
 def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain) -> bool:
     """Return whether the outcome of `finished` also answers `command`."""
     request, attempt, files = finished.request, finished.attempt, command.listing
-    if not isinstance(files, FileSet) or attempt.files is None:
+    if not isinstance(files, FileSet) or (earlier_files := attempt.files) is None:
         return False
     if command.revision is not None and command.revision < finished.request_revision:
         attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
@@ -77,13 +77,13 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
     if is_in_service(state, finished, attempt):
         if attempt.shard_errors and rollback:
             return False  # The refusal names the permission that its follow-up needs.
-        if not attempt.shard_errors and files.has_same_keys(attempt.files):
+        if not attempt.shard_errors and files.has_same_keys(earlier_files):
             # Other change times alone do not undo a decision or a queued request.
             return bool(rollback or admission.find_last_queued(state, request.model))
     # If it may not run again, only a request with new data has to be told so.
     return bool(rollback or admission.describe_queue_conflict(state, finished)) and (
-        files.snapshot_key == attempt.files.snapshot_key
-        and files.window_keys.items() <= attempt.files.window_keys.items()
+        files.snapshot_key == earlier_files.snapshot_key
+        and files.window_keys.items() <= earlier_files.window_keys.items()
     )
 
 
