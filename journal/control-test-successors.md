@@ -39,6 +39,7 @@ These differences follow from the design, but were not its aim:
   repetition with the same files outrank a cancellation without a revision. In 0.4.0 both did if the repetition got another id.
 - D. After a revert, a request whose window has only lost snapshots gets the replaced retrain's id, and one whose window has gained any is
   refused. 0.4.0 refused some of the former, and answered some of the latter with the id. Neither trains anything.
+- E. An automatic follow-up with less coverage is discarded, so there is no failed one whose cancellation would end the chain.
 
 A submission is now confirmed by the archive's majority. So `test_round_that_cannot_reach_a_majority_is_delayed_and_retried` submits
 with a paused worker before it pauses the followers. Its assertions and limits are unchanged.
