@@ -25,7 +25,7 @@ from detnewton.control.state import (
 )
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.formats.snapshot_pattern import format_snapshot_name, get_time_scale
+from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, get_time_scale
 
 RECORDED_DUE_TIME_COUNT = 100
 _RECORDED_OVERRIDE_COUNT = 100
@@ -70,7 +70,9 @@ def name_due_snapshot(settings: ScheduleSettings, due_time: float) -> SnapshotId
     unix_time, pattern = math.floor(due_time - settings.snapshot_lag_seconds), settings.snapshot_pattern
     if pattern is None or (name := format_snapshot_name(pattern, unix_time)) is None:
         return None
-    return SnapshotId(name, parse_snapshot(pattern, name).time or LogicalTime("", unix_time))
+    return SnapshotId(
+        name, parse_snapshot(pattern, name).time or LogicalTime("", find_period_start(pattern, unix_time))
+    )
 
 
 def get_followed_pattern(state: ClusterState, settings: ScheduleSettings, model_name: str) -> str:

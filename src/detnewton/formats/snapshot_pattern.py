@@ -4,6 +4,7 @@ A pattern has `strftime` directives, `%N` for a counter, and literal text. Nothi
 """
 
 import re
+from bisect import bisect_left
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
@@ -158,6 +159,17 @@ def format_snapshot_name(pattern: str, unix_time: int) -> str | None:
         return None
     instant = datetime.fromtimestamp(unix_time, compiled.zone)
     return "".join(_format_token(token, instant) for token in compiled.tokens)
+
+
+def find_period_start(pattern: str, unix_time: int) -> int:
+    """Return the first second of the period of a wrapping `pattern` at `unix_time`. A constant one has no periods."""
+    if _compile_pattern(pattern).fields <= {"C"}:
+        return unix_time
+    name, step = format_snapshot_name(pattern, unix_time), get_unit_seconds(pattern)
+    while format_snapshot_name(pattern, unix_time) == name:
+        unix_time -= step
+    seconds = range(unix_time, unix_time + step + 1)
+    return seconds[bisect_left(seconds, True, key=lambda second: format_snapshot_name(pattern, second) == name)]
 
 
 def _format_token(token: _PatternToken, instant: datetime) -> str:
