@@ -5,7 +5,17 @@ from collections.abc import Iterable
 from detnewton.control.state import LogicalTime, ModelRecord, SnapshotId
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
-from detnewton.formats.snapshot_pattern import get_time_scale, is_wrapping, matches_pattern, parse_logical_time
+from detnewton.formats.snapshot_pattern import (
+    find_period_start,
+    format_snapshot_name,
+    get_time_scale,
+    is_wrapping,
+    matches_pattern,
+    parse_logical_time,
+)
+
+_MAX_UNIX_TIME = 2**37
+"""Within the range of `datetime`."""
 
 
 def parse_snapshot(pattern: str, name: str) -> SnapshotId:
@@ -24,25 +34,29 @@ def resolve_snapshot(
 
     The time is the declared one, else the recorded one, else that which a known or a derived pattern gives the name.
     """
-    known_patterns = [pattern for pattern in (*schedule_patterns, model.pattern) if pattern]
     recorded_time = record.time if (record := model.snapshots.get(name)) else None
-    pattern = declared_pattern or _select_pattern(name, known_patterns, recorded_time)
-    parsed = parse_snapshot(pattern, name)
+    served_time = model.publication.snapshot.time if model.publication else None
+    has_unix_time = declared_time is not None or (recorded_time is not None and not recorded_time.scale)
+    # Without a schedule or a time, a name of the last wrapping series may be one of a new series of counters.
+    own_pattern = model.pattern if has_unix_time or not is_wrapping(model.pattern) else None
+    pattern = declared_pattern or _select_pattern(name, filter(None, (*schedule_patterns, own_pattern)))
+    parsed, recurs = parse_snapshot(pattern, name), bool(pattern) and is_wrapping(pattern)
     if declared_time is not None:
-        reference = model.publication.snapshot.time if model.publication and not declared_pattern else None
-        scale = reference.scale if reference else get_time_scale(pattern) if declared_pattern else ""
+        if recurs and 0 <= declared_time < _MAX_UNIX_TIME and format_snapshot_name(pattern, declared_time) == name:
+            declared_time = find_period_start(pattern, declared_time)
+        scale = get_time_scale(pattern) if declared_pattern or recurs else served_time.scale if served_time else ""
         return SnapshotId(name, LogicalTime(scale, declared_time)), pattern
-    if declared_pattern and not is_wrapping(declared_pattern):
+    if declared_pattern and not recurs:
         if parsed.time is None:
             raise InputError(f"snapshot {name!r} does not match snapshot_pattern {declared_pattern!r}")
         return parsed, pattern
+    if parsed.time and served_time and recorded_time and parsed.time.scale == served_time.scale != recorded_time.scale:
+        return parsed, pattern  # The record is of a series that the model has left.
     return SnapshotId(name, recorded_time or parsed.time), pattern
 
 
-def _select_pattern(name: str, known_patterns: list[str], recorded_time: LogicalTime | None) -> str:
+def _select_pattern(name: str, known_patterns: Iterable[str]) -> str:
     for pattern in known_patterns:
-        if parse_logical_time(pattern, name) is not None:
+        if matches_pattern(pattern, name) if is_wrapping(pattern) else parse_logical_time(pattern, name) is not None:
             return pattern
-    recurs = recorded_time is not None and not recorded_time.scale
-    wrapping_patterns = (pattern for pattern in known_patterns if recurs and matches_pattern(pattern, name))
-    return next(wrapping_patterns, None) or derive_pattern(name) or ""
+    return derive_pattern(name) or ""
