@@ -25,11 +25,17 @@ def describe_order_conflict(snapshot: SnapshotId, other: SnapshotId) -> str | No
     )
 
 
+def continues_series(model: ModelRecord, snapshot: SnapshotId) -> bool:
+    """Return whether snapshots of its scale have been in service, and `snapshot` is newer than all of them."""
+    time = snapshot.time
+    return time is not None and time.value > model.newest_times.get(time.scale, time.value)
+
+
 def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
     """Return why a retrain of `snapshot` needs `allows_older` to publish."""
     if (publication := model.publication) is None:
         return None
-    if conflict := describe_order_conflict(snapshot, publication.snapshot):
+    if (conflict := describe_order_conflict(snapshot, publication.snapshot)) and not continues_series(model, snapshot):
         return conflict
     if snapshot.time is None:
         is_withdrawn = publication.chosen_version is not None

@@ -153,9 +153,9 @@ def _check_override(state: ClusterState, source: TrainedVersion) -> None:
     model, retrain = state.get_model(source.model), _find_retrain(state, source)
     if (publication := model.publication) is None:
         return
-    refusal = None
-    if not (retrain and retrain.allows_older):
-        refusal = admission.describe_order_conflict(_identify_snapshot(state, source)[0], publication.snapshot)
+    refusal, snapshot = None, _identify_snapshot(state, source)[0]
+    if not (retrain and retrain.allows_older) and not admission.continues_series(model, snapshot):
+        refusal = admission.describe_order_conflict(snapshot, publication.snapshot)
     if not (retrain and retrain.allows_label_change):
         refusal = refusal or admission.describe_label_change(source.model, source.label, model.label)
     if retrain and publication.chosen_version is None:

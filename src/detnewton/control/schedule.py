@@ -78,8 +78,9 @@ def name_due_snapshot(settings: ScheduleSettings, due_time: float) -> SnapshotId
 def get_followed_pattern(state: ClusterState, settings: ScheduleSettings, model_name: str) -> str:
     """Return the pattern of the series in which to discover snapshots. It is empty until the model has one."""
     model = state.get_model(model_name)
-    retrains = state.retrains.get(model.schedule.last_retrain_id or ""), *state.list_publishing(model_name)
-    patterns = settings.snapshot_pattern, model.pattern, *(item.request.pattern for item in retrains if item)
+    last = state.retrains.get(model.schedule.last_retrain_id or "")
+    queued_patterns = (retrain.request.pattern for retrain in state.list_publishing(model_name))
+    patterns = settings.snapshot_pattern, last.request.pattern if last else "", model.pattern, *queued_patterns
     return next(filter(None, patterns), "")
 
 
@@ -169,8 +170,8 @@ def _check_label(draft: StateDraft, model_name: str) -> None:
 
 
 def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> None:
-    publication = draft.state.get_model(model_name).publication
-    if pattern and publication and (time := publication.snapshot.time) and time.scale != get_time_scale(pattern):
+    model = draft.state.get_model(model_name)
+    if pattern and (publication := model.publication) and get_time_scale(pattern) not in model.newest_times:
         raise ApiError(
             ErrorCode.CONFLICT,
             f"nothing orders the snapshots of snapshot_pattern {pattern!r} against {publication.snapshot.name!r}, "
