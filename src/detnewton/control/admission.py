@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from detnewton.api import ErrorCode
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
-from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId
+from detnewton.control.order import parse_snapshot
+from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId, TrainingRequest
 
 _PERMISSION = "set allow_older (--allow-older)"
 
@@ -89,6 +90,20 @@ def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None
     return next(filter(None, conflicts), None)
 
 
+def _describe_time_conflict(state: ClusterState, request: TrainingRequest) -> str | None:
+    """Another reading of a name, such as month-first for day-first, could make an old snapshot the newest."""
+    name, time = request.snapshot.name, request.snapshot.time
+    recorded = record.time if (record := state.get_model(request.model).snapshots.get(name)) else None
+    if not (time and recorded and time.scale == recorded.scale and time != recorded):
+        return None
+    if parse_snapshot(request.pattern, name).time != time:
+        return None
+    return (
+        f"snapshot_pattern {request.pattern!r} gives snapshot {name!r} the logical time {time.value}, but "
+        f"{recorded.value} is recorded; to replace that time, {_PERMISSION}"
+    )
+
+
 def check_admission(state: ClusterState, retrain: Retrain) -> None:
     """Raise `ApiError` unless `retrain` may be queued."""
     request = retrain.request
@@ -96,7 +111,7 @@ def check_admission(state: ClusterState, retrain: Retrain) -> None:
         return
     refusal = describe_refusal(state.get_model(request.model), retrain)
     if not retrain.allows_older:
-        refusal = refusal or describe_queue_conflict(state, retrain)
+        refusal = refusal or describe_queue_conflict(state, retrain) or _describe_time_conflict(state, request)
     if not retrain.allows_label_change and (last := find_last_queued(state, request.model)):
         refusal = refusal or describe_label_change(request.model, request.settings.label, last.request.settings.label)
     if refusal:
