@@ -25,7 +25,7 @@ from detnewton.control.state import (
 )
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, get_time_scale
+from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, get_time_scale, is_wrapping
 
 RECORDED_DUE_TIME_COUNT = 100
 _RECORDED_OVERRIDE_COUNT = 100
@@ -135,6 +135,7 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     if (previous := state.retrains.get(retrain.id)) is None or _needs_attempt(previous, command.listing):
         _check_label(draft, request.model)
         admission.check_admission(state, retrain)
+        _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
     fired_times = state.get_model(request.model).schedule.fired_due_times
     if command.due_time is not None:
@@ -142,6 +143,15 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     draft.update_schedule(
         request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
     )
+
+
+def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
+    """End scheduled retrains that `due` cannot supersede, because another pattern, lag or clock gave their times."""
+    for other in draft.state.list_publishing(due.request.model):
+        pattern, is_older = other.request.pattern, due.request.snapshot.is_newer_than(other.request.snapshot)
+        is_waiting = other.attempt.origin is Origin.SCHEDULE and not other.is_runnable
+        if is_waiting and not is_older and (pattern != due.request.pattern or is_wrapping(pattern)):
+            interrupt_attempt(draft, other, Interruption.SUPERSEDED, f"superseded by retrain {due.id}")
 
 
 def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
