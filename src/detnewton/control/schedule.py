@@ -18,6 +18,7 @@ from detnewton.control.state import (
     FileSet,
     Interruption,
     LogicalTime,
+    ModelRecord,
     Origin,
     Retrain,
     SnapshotId,
@@ -52,6 +53,11 @@ def get_priority(model_name: str, publish: bool) -> int:
 
 def get_settings(state: ClusterState, config: DeploymentConfig, model_name: str) -> ScheduleSettings:
     return state.get_model(model_name).schedule.override or config.get_schedule(model_name)
+
+
+def list_schedules(config: DeploymentConfig, model: ModelRecord, model_name: str) -> list[ScheduleSettings]:
+    """Return the settings whose patterns and markers apply to the model's requests."""
+    return [item for item in (model.schedule.override, config.get_schedule(model_name)) if item]
 
 
 def is_plain_pause(override: ScheduleSettings) -> bool:

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, Problem, RetrainStatus, Severity
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.control.order import resolve_snapshot
-from detnewton.control.schedule import describe_label_mismatch, is_plain_pause
+from detnewton.control.order import parse_snapshot, resolve_snapshot
+from detnewton.control.schedule import describe_label_mismatch, is_plain_pause, list_schedules
 from detnewton.control.state import Interruption, ModelRecord, Retrain, TrainingRequest
 from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
@@ -132,8 +132,14 @@ def describe_resubmission(config: DeploymentConfig, model: ModelRecord, retrain:
             if (option := _format_option(key, value)) is None or not option.isprintable():
                 return repetition
             arguments.append(option)
-    if request.pattern not in ("", resolve_snapshot(model, name)[1]):
+    time, patterns = request.snapshot.time, [s.snapshot_pattern for s in list_schedules(config, model, request.model)]
+    declared_time = time.value if time and time != parse_snapshot(request.pattern, name).time else None
+    if resolve_snapshot(model, name, patterns, None, declared_time) != (request.snapshot, request.pattern):
+        if not request.pattern:
+            return repetition
         arguments.append(f"--snapshot-pattern={request.pattern}")
+    if declared_time is not None:
+        arguments.append(f"--logical-time={declared_time}")
     arguments += ["--allow-older"] * retrain.allows_older + ["--allow-label-change"] * retrain.allows_label_change
     arguments += ["--"] * name.startswith("-")
     return Action("submit it again:", _join_command("retrain", *arguments, name))

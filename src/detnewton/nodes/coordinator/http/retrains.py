@@ -20,7 +20,7 @@ from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetra
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
 from detnewton.control.order import resolve_snapshot
-from detnewton.control.schedule import get_priority
+from detnewton.control.schedule import get_priority, list_schedules
 from detnewton.control.state import TrainingRequest
 from detnewton.data.names import SUCCESS_MARKER, validate_name
 from detnewton.errors import InputError
@@ -49,7 +49,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     _validate_column_names(body)
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     model = term.state.get_model(body.model)
-    schedules = [item for item in (model.schedule.override, term.config.get_schedule(body.model)) if item]
+    schedules = list_schedules(term.config, model, body.model)
     patterns = (schedule.snapshot_pattern for schedule in schedules)
     snapshot, pattern = resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, body.logical_time)
     request = TrainingRequest(
