@@ -9,7 +9,16 @@ from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, Su
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.outcomes import finish_attempt, interrupt_attempt, report_outcome
-from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Retrain, TrainingRequest
+from detnewton.control.state import (
+    Attempt,
+    ClusterState,
+    FileSet,
+    Interruption,
+    Origin,
+    Retrain,
+    Sampling,
+    TrainingRequest,
+)
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState
 
@@ -107,6 +116,8 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
         return
     previous_key = (record.key or record.previous_key) if record and record.time else ""
     draft.update_snapshot(model_name, snapshot.name, time=snapshot.time, key="", previous_key=previous_key)
+    if previous_key:
+        draft.update_snapshot(model_name, snapshot.name, sampling=None)
     for other in draft.state.list_publishing(model_name):
         is_replaced = other.request.snapshot.name == snapshot.name and snapshot.is_newer_than(other.request.snapshot)
         if is_replaced and not other.is_runnable:
@@ -163,6 +174,8 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | No
         return
     if draft.is_informed(revision, model.service_revision):
         draft.update_model(retrain.request.model, service_revision=(current := draft.advance_revision()))
+        sampling = Sampling.from_settings(retrain.request.settings)
+        draft.update_snapshot(retrain.request.model, publication.snapshot.name, sampling=sampling)
         # A repetition ends no queued retrain, so it counts as the latest request only if there is none.
         if not draft.state.list_publishing(retrain.request.model):
             draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))
