@@ -47,7 +47,8 @@ def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
         return None
     return (
         f"snapshot {snapshot.name!r} is not newer than all that were in service up to an operator's last revert, "
-        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}"
+        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}, "
+        "or run `detnewton model reset-watermark`"
     )
 
 

@@ -135,6 +135,14 @@ def _is_known_snapshot(state: ClusterState, model_name: str, snapshot: SnapshotI
     return snapshot.name in model.snapshots and admission.describe_rollback(model, snapshot) is not None
 
 
+def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discovery) -> bool:
+    """Return whether the newest snapshot has failed, or was rejected or withdrawn, so that it may hide new ones."""
+    model, snapshot = state.get_model(model_name), parse_snapshot(discovery.pattern, discovery.name)
+    if model.publication is None or snapshot.name not in model.snapshots or state.list_publishing(model_name):
+        return False
+    return snapshot.is_newer_than(model.publication.snapshot) and _is_known_snapshot(state, model_name, snapshot)
+
+
 def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     state, request = draft.state, command.request
     retrain = build_retrain(draft, request, Origin.SCHEDULE)

@@ -1,6 +1,6 @@
 """Finding the next snapshot of a schedule whose due times do not name it. Every function blocks."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from detnewton.data.listing import DataLocation, has_marker
 from detnewton.errors import DetnewtonError
@@ -10,13 +10,13 @@ from detnewton.nodes.coordinator.series import iterate_snapshots, list_child_pat
 
 
 def find_newest_snapshot(
-    location: DataLocation, marker: str, pattern: str, above: int | None
+    location: DataLocation, marker: str, pattern: str, above: int | None, excluded_names: Container[str] = ()
 ) -> tuple[str, int] | None:
     """Return the name and logical time of the newest snapshot that has `marker`, if that time exceeds `above`."""
     for name, logical_time in iterate_snapshots(location, pattern):
         if above is not None and logical_time <= above:
             break
-        if has_marker(location, name, marker):
+        if name not in excluded_names and has_marker(location, name, marker):
             return name, logical_time
     return None
 

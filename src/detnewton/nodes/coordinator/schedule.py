@@ -12,6 +12,7 @@ from detnewton.control.commands import PreloadSnapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.data.listing import has_marker
+from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.snapshot_watch import observe_listing
@@ -79,6 +80,8 @@ class ScheduleRunner:
             upcoming = next_snapshot or self._discovery
             if upcoming and name == DEFAULT_MODEL and next_due_time - now <= settings.preload_seconds:
                 await self._preload_snapshot(settings, upcoming.name)
+            if next_snapshot is None:
+                await self._check_hidden_snapshots(settings)
             self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
             raise
@@ -106,6 +109,21 @@ class ScheduleRunner:
         found = await self._search_timeout.run_call(search_root, settings.interval_seconds)
         if not (found and self._discovery and found[:2] == self._discovery[:2]):
             self._discovery = found
+
+    async def _check_hidden_snapshots(self, settings: ScheduleSettings) -> None:
+        state, newest = self._term.state, self._discovery
+        if newest is None or not schedule.is_blocking_snapshot(state, self._model_name, newest):
+            return
+        model = state.get_model(self._model_name)
+        assert model.publication and model.publication.snapshot.time
+        above = model.publication.snapshot.time.value
+        search = partial(find_newest_snapshot, self._location, settings.marker, newest.pattern, above, model.snapshots)
+        if hidden := await self._search_timeout.run_call(search, settings.interval_seconds):
+            raise DetnewtonError(
+                f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
+                f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
+                "`detnewton model reset-watermark`"
+            )
 
     async def _preload_snapshot(self, settings: ScheduleSettings, snapshot: str) -> None:
         state = self._term.state
