@@ -6,17 +6,18 @@ import threading
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_background
-from detnewton.config.coordinator import SnapshotSettings
+from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
+from detnewton.control.state import ClusterState
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import list_snapshot_files
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator import file_watcher, operations, snapshots
+from detnewton.nodes.coordinator import file_watcher, listing, snapshots
 from detnewton.nodes.coordinator.file_watcher import FileWatcher
-from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState, RetrainInput
 from detnewton.nodes.coordinator.term import LeaderTerm
+from tests.control.world import CONFIG
+from tests.coordinator.idle_leader import submit_snapshot
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until_async
 
@@ -25,10 +26,8 @@ class Leader:
     """A term with a mock store, whose listings are recorded."""
 
     def __init__(self, root):
-        self.config = SnapshotSettings(root=str(root))
-        log = AsyncMock(get_channel=Mock(return_value=None))
-        log.get_next_version.return_value, log.read_outcome.return_value = 1, None
-        self.term = LeaderTerm(Mock(), AsyncMock(), log, RetrainQueue(ControlState(), {}), Mock())
+        config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
+        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock())
         self.listed_snapshots = []
         self.after_listing = lambda: None
 
@@ -39,13 +38,12 @@ class Leader:
         return files
 
     async def submit_retrain(self, snapshot="hour-2"):
-        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(window=2))
-        return await operations.submit_retrain(self.term, self.config, RetrainInput(spec=spec))
+        return await submit_snapshot(self.term, None, snapshot, window=2)
 
     @contextlib.asynccontextmanager
     async def watch_files(self, snapshot="hour-2", is_stalled=False):
         retrain_id = await self.submit_retrain(snapshot)
-        watcher = FileWatcher(self.term, self.config, self.term.queue.submitted_inputs[retrain_id])
+        watcher = FileWatcher(self.term, self.term.state.retrains[retrain_id])
         self.window = await watcher.wait_for_window()
         async with asyncio.timeout(30), run_in_background(watcher.run(lambda: is_stalled)):
             yield watcher
@@ -78,27 +76,30 @@ async def test_submission_lists_only_the_new_snapshot_and_the_check_finds_a_stal
     (tmp_path / "hour-2/a.parquet").write_text("other rows")
     await leader.submit_retrain("hour-3")
     assert leader.listed_snapshots == ["hour-2", "hour-1", "hour-3"]
-    [retrain] = leader.term.queue.submitted_inputs.values()
-    watcher = FileWatcher(leader.term, leader.config, retrain)
+    [retrain] = leader.term.state.list_unfinished()
+    watcher = FileWatcher(leader.term, retrain)
     assert await watcher.wait_for_window()
     async with run_in_background(watcher.run(lambda: False)):
         assert not await watcher.wait_until_confirmed()
-    assert watcher.changed_input.spec.window_digest != retrain.spec.window_digest
+    assert watcher.changed_files.digest != retrain.attempt.files.digest
 
 
-async def test_resubmission_makes_a_new_retrain_only_after_an_older_snapshot_was_rewritten(leader, tmp_path):
+async def test_resubmitted_retrain_changes_its_files_only_after_an_older_snapshot_was_rewritten(leader, tmp_path):
     retrain_id = await leader.submit_retrain()
-    assert await leader.submit_retrain() == retrain_id
+    async with leader.watch_files() as watcher:
+        assert await watcher.wait_until_confirmed()
     (tmp_path / "hour-1/a.parquet").write_text("other rows")
-    assert await leader.submit_retrain() != retrain_id
+    async with leader.watch_files() as watcher:
+        assert not await watcher.wait_until_confirmed()
+    assert list(leader.term.state.retrains) == [retrain_id]
 
 
-async def test_active_retrain_is_announced_once_before_it_is_saved(leader):
-    calls = []
-    leader.term.on_listed = lambda record: calls.append((record.id, leader.term.store.transact.call_count))
+async def test_attempt_starts_once_and_before_it_is_saved(leader):
+    running, term = [], leader.term
+    term.log.save_documents.side_effect = lambda *_: running.extend(term.state.list_running())
     retrain_id = await leader.submit_retrain()
     await leader.submit_retrain()
-    assert calls == [(retrain_id, 0)]
+    assert [(retrain.id, retrain.attempt.number) for retrain in running] == [(retrain_id, 1)] * 2
 
 
 async def test_feature_names_are_none_unless_the_leader_can_read_them(leader, tmp_path):
@@ -149,8 +150,8 @@ async def test_deleted_file_blocks_only_a_model_that_includes_it(leader, tmp_pat
 
 async def test_hung_listing_delays_the_retrain_and_is_replaced(leader, monkeypatch):
     async with leader.watch_files() as watcher:
-        monkeypatch.setattr(file_watcher, "SLOW_LISTING_SECONDS", 0.01)
-        monkeypatch.setattr(file_watcher, "LISTING_TIMEOUT_SECONDS", 0.5)
+        monkeypatch.setattr(listing, "SLOW_LISTING_SECONDS", 0.01)
+        monkeypatch.setattr(listing, "LISTING_TIMEOUT_SECONDS", 0.5)
         reasons, set_reason = [], watcher._set_waiting_reason
         watcher._set_waiting_reason = lambda cause: (reasons.append(watcher.waiting_reason), set_reason(cause))
         may_return = threading.Event()
@@ -165,7 +166,7 @@ async def test_hung_listing_delays_the_retrain_and_is_replaced(leader, monkeypat
 
 async def test_listing_that_always_exceeds_the_timeout_gets_more_time(leader, monkeypatch):
     async with leader.watch_files() as watcher:
-        monkeypatch.setattr(file_watcher, "LISTING_TIMEOUT_SECONDS", 0.05)
+        monkeypatch.setattr(listing, "LISTING_TIMEOUT_SECONDS", 0.05)
         leader.after_listing = lambda: threading.Event().wait(0.1)
         assert await watcher.wait_until_confirmed()
 
@@ -181,7 +182,7 @@ async def test_lost_root_is_named_instead_of_the_marker(leader, tmp_path):
 
 
 async def test_configured_marker_with_content_is_no_data_file(leader, tmp_path):
-    leader.term.configured_markers = frozenset({"DONE"})
+    leader.term.lister = listing.WindowLister(replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")))
     for name in "hour-1/DONE", "hour-2/DONE":
         (tmp_path / name).write_text("2027-01-08\nby the nightly job\n")
     async with leader.watch_files() as watcher:

@@ -22,9 +22,7 @@ async def list_resignations(monkeypatch, coverage, peer_counts):
     """The leader is idle, reaches 2 workers, and is elected again at once. Return the numbers of the probes."""
     monkeypatch.setattr(handover, "PROBE_INTERVAL_SECONDS", 0)
     leader = Mock(count_reachable_workers=lambda: 2, get_live_state=lambda includes_workers: None)
-    leader.term.queue.control.models = {"default": None}
-    entry = leader.term.log.get_channel.return_value
-    entry.decode_model.return_value = SimpleNamespace(snapshot="hour-1", label="label", coverage=coverage)
+    leader.term.state.models = {"default": SimpleNamespace(publication=SimpleNamespace(coverage=coverage))}
     resignations, probes, election = [], [], SimpleNamespace(successor="")
     leader.term.end = lambda reason: resignations.append(len(probes))
 

@@ -107,7 +107,7 @@ def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path)
             late_path = deliver_late_shard(data_directory, hour)
             model = client.wait_for_model(model.version, timeout_seconds=60)
             follow_up = client.get_retrain(client.get_retrain(retrain.id).follow_up_id)
-            assert (model.retrain_id, model.coverage) == (follow_up.id, 1)
+            assert (model.retrain_id, model.coverage) == (retrain.id, 1) and follow_up.attempt == 2
             assert compute_model_gap(model, [*paths[hour], late_path]) <= 1e-8
             wait_until(lambda model=model: seen_models[-1]["version"] == model.version)
         if hour == LATE_SHARD_HOUR + 1:
@@ -119,7 +119,7 @@ def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path)
     published = client.list_versions(limit=100, published_only=True)[::-1]
     assert [version.snapshot for version in published] == valid_snapshots
     assert [model["version"] for model in seen_models] == [version.version for version in published]
-    assert len(client.list_retrains(limit=100)) == 24 + 1
+    assert len(client.list_retrains(limit=100)) == 24
     cluster.stop()
     audit = run_command("audit", "--state-directory", cluster.state_directory)
     assert audit.returncode == 0, audit.stderr

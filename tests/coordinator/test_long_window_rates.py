@@ -2,8 +2,6 @@
 
 import pytest
 
-from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.schedules import ScheduleCopy, StatedRates
 from tests.coordinator.test_delayed_writes import run_retrain
 from tests.coordinator.test_repeated_requests import restore_history, write_hour
 from tests.support.deployment import run_deployment
@@ -23,18 +21,13 @@ def test_old_experiment_with_another_rate_does_not_shorten_a_long_window(tmp_pat
             run_retrain(client, f"hour-{hour}", negative_sampling_rate=RATE)
         run_retrain(client, "hour-1", model="trial", negative_sampling_rate=0.2)
     restore_history(tmp_path)
-    # `default` is left with the `stated_rates` that it has once the other hours are over `MAX_MODEL_RATE_COUNT` old.
-    rates = {"default": StatedRates({"hour-4": RATE}, ("label", None, None))}
-    VersionIndex(tmp_path / "restored/replica-0").write_schedules(ScheduleCopy(rates=rates))
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
         for model in ("weekly", "default"):
-            status = run_retrain(client, "hour-4", model=model, window=5, negative_sampling_rate=RATE)
+            status = run_retrain(client, "hour-4", model=model, window=5, allow_older=True, negative_sampling_rate=RATE)
             assert list(status.skipped_snapshots) == expected
 
 
-@pytest.mark.parametrize("has_copied_rates", [True, False])
-def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path, has_copied_rates):
-    """A backup by release 0.3.0 has the rates only in its models."""
+def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path):
     options = ["--data", tmp_path / "data", "--no-gate"]
     for hour in range(3):
         write_hour(tmp_path / "data", hour, seed=hour)
@@ -43,10 +36,6 @@ def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path, has_copied_rat
         run_retrain(client, "hour-1", negative_sampling_rate=0.5)
         client.revert_model(version)
     restore_history(tmp_path)
-    index = VersionIndex(tmp_path / "restored/replica-0")
-    assert index.read_schedules().rates["default"].rates["hour-1"] == 0.5
-    if not has_copied_rates:
-        index.write_schedules(ScheduleCopy())
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
         assert list(run_retrain(client, "hour-2", window=3).skipped_snapshots) == ["hour-1"]
 

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from detnewton.retrain import copies
+from tests.coordinator.idle_leader import run_leader
 from tests.coordinator.test_authority import write_file, write_manifest
-from tests.coordinator.test_follow_up import run_leader
 from tests.coordinator.test_snapshots import create_files
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
@@ -51,8 +51,8 @@ async def test_snapshot_that_lacked_a_manifest_is_skipped_only_while_it_does(
     deployment, tmp_path, monkeypatch, is_repaired
 ):
     def find_finished(snapshot):
-        records = (record for record in term.queue.records.values() if record.snapshot == snapshot)
-        return next((record for record in records if record.is_finished and not record.resolved_id), None)
+        retrains = (retrain for retrain in term.state.retrains.values() if retrain.request.snapshot.name == snapshot)
+        return next((retrain.attempt for retrain in retrains if retrain.is_finished), None)
 
     async def run_window(snapshot):
         await deployment.send_write("POST", "retrains", {"snapshot": snapshot, "window": 2})
@@ -68,9 +68,9 @@ async def test_snapshot_that_lacked_a_manifest_is_skipped_only_while_it_does(
             assert "that no manifest verifies" in failed.reason, failed.reason
             for number in (1, 2) if is_repaired else (2,):
                 await asyncio.to_thread(write_manifest, tmp_path / f"data/hour-{number}")
-            record = await run_window("hour-2")
-    assert record.state == "published", record.reason
-    assert list(record.skipped_snapshots) == ([] if is_repaired else ["hour-1"])
+            attempt = await run_window("hour-2")
+    assert attempt.state == "published", attempt.reason
+    assert list(attempt.files.skipped_snapshots) == ([] if is_repaired else ["hour-1"])
 
 
 @pytest.mark.parametrize("is_corrupt", [True, False])

@@ -8,11 +8,13 @@ from unittest.mock import patch
 
 import pytest
 
+from detnewton.control.commands import SubmitRetrain
+from detnewton.control.state import FileSet
 from detnewton.nodes.coordinator.http.monitoring import get_metrics
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.status import read_cluster_status
-from tests.coordinator.test_queue import build_input
+from tests.coordinator.idle_leader import build_request
 from tests.observability.test_metrics import parse_samples
 from tests.support.waiting import wait_until_async
 
@@ -26,7 +28,7 @@ async def run_idle_replica(config):
 
     with (
         patch.object(Leader, "_run_queue", wait_until_cancelled),
-        patch("detnewton.nodes.coordinator.leader.resolve_waiting_retrains", wait_until_cancelled),
+        patch("detnewton.nodes.coordinator.leader.watch_snapshots", wait_until_cancelled),
     ):
         async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
             await replica.history.catch_up(force=False)
@@ -36,11 +38,12 @@ async def run_idle_replica(config):
             task.cancel()
 
 
-async def submit_retrain(replica, retrain, age_seconds=0, waiting_reason=""):
-    async with replica.leader.term.lock_queue() as queue:
-        retrain_id = queue.submit(retrain, time.time() - age_seconds, 0, waiting_reason)
-        await replica.leader.term.save_changes()
-    return retrain_id
+async def submit_retrain(replica, model="default", age_seconds=0, waiting_reason=""):
+    term, now = replica.leader.term, time.time() - age_seconds
+    request, listing = build_request(term.state, "hour-1", model), FileSet(snapshot_key="key", digest="digest")
+    with patch("detnewton.nodes.coordinator.term.time", SimpleNamespace(time=lambda: now)):
+        await term.execute_command(SubmitRetrain(request, waiting_reason or listing))
+    return request.compute_id()
 
 
 async def read_gauge(replica, name):
@@ -52,9 +55,9 @@ async def read_gauge(replica, name):
 async def test_later_requests_hide_no_late_retrain(deployment, waiting_reason):
     age_seconds = deployment.config.timing.deadline_seconds + 1
     async with run_idle_replica(deployment.config) as replica:
-        late_id = await submit_retrain(replica, build_input("hour-1"), age_seconds, "no marker")
+        late_id = await submit_retrain(replica, "default", age_seconds, "no marker")
         for name in ("first", "second", "third"):
-            await submit_retrain(replica, build_input("hour-1", model=name), waiting_reason=waiting_reason)
+            await submit_retrain(replica, name, waiting_reason=waiting_reason)
             problems = (await read_cluster_status(replica)).problems
             assert [problem.retrain_id for problem in problems if problem.retrain_id] == [late_id]
             assert await read_gauge(replica, "retrain_age_seconds") >= age_seconds
@@ -65,7 +68,7 @@ async def test_failed_write_sets_the_delay_gauge(deployment, has_resigned):
     async with run_idle_replica(deployment.config) as replica:
         with patch.object(Leader, "get_commit_problem", return_value="no room"):
             assert not await read_gauge(replica, "retrain_delayed")
-        await submit_retrain(replica, build_input("hour-1"))
+        await submit_retrain(replica, "default")
         assert not await read_gauge(replica, "retrain_delayed")
         with (
             patch.object(Leader, "get_commit_problem", return_value="no room"),

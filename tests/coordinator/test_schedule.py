@@ -4,20 +4,25 @@ import asyncio
 import threading
 import time
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.nodes.coordinator import file_watcher, queue, runner, schedule
-from detnewton.nodes.coordinator.stored_state import read_record
-from tests.coordinator.test_follow_up import run_leader
+from detnewton.nodes.coordinator import listing, runner, schedule
+from tests.coordinator.idle_leader import run_leader
 from tests.support.waiting import wait_until_async
+
+
+async def run_step_at(schedule_runner, settings, now):
+    with patch("detnewton.nodes.coordinator.term.time", SimpleNamespace(time=lambda: now, monotonic=time.monotonic)):
+        await schedule_runner.run_step(settings, now)
 
 
 @pytest.fixture
 def stall(monkeypatch):
     """Listings of the snapshots whose names begin with `stalled` block until `end` is set."""
-    stall, list_window = SimpleNamespace(start=threading.Event(), end=threading.Event()), file_watcher.list_window
+    stall, list_window = SimpleNamespace(start=threading.Event(), end=threading.Event()), listing.list_window
     stall.is_enabled = True
 
     def list_after_stall(config, spec, *arguments):
@@ -26,20 +31,27 @@ def stall(monkeypatch):
             stall.end.wait()
         return list_window(config, spec, *arguments)
 
-    monkeypatch.setattr(file_watcher, "list_window", list_after_stall)
+    monkeypatch.setattr(listing, "list_window", list_after_stall)
     yield stall
     stall.end.set()
 
 
-async def test_schedule_that_is_paused_during_its_listing_submits_nothing(deployment, stall, caplog):
+async def test_schedule_that_is_paused_during_its_listing_submits_nothing(deployment, stall, monkeypatch):
+    has_returned, run_step = asyncio.Event(), schedule.ScheduleRunner.run_step
+
+    async def record_step(*arguments):
+        await run_step(*arguments)
+        has_returned.set()
+
+    monkeypatch.setattr(schedule.ScheduleRunner, "run_step", record_step)
     deployment.write_snapshot("stalled-1")
     async with run_leader(deployment.config) as term:
         await deployment.send_write("PUT", "schedule", {"enabled": True, "interval_seconds": 1e9})
         await wait_until_async(stall.start.is_set)
         await deployment.send_write("PUT", "schedule", {"enabled": False})
         stall.end.set()
-        await wait_until_async(lambda: term.queue.records or "the schedule cannot proceed" in caplog.text)
-        assert term.queue.records == {}
+        await wait_until_async(has_returned.is_set)
+        assert term.state.retrains == {}
 
 
 async def test_stalled_listing_delays_no_other_waiting_retrain(deployment, stall):
@@ -50,7 +62,8 @@ async def test_stalled_listing_delays_no_other_waiting_retrain(deployment, stall
         stall.is_enabled = True
         await wait_until_async(stall.start.is_set)
         deployment.write_snapshot("hour-1")
-        assert (await wait_until_async(term.queue.get_active, timeout_seconds=30)).snapshot == "hour-1"
+        [running] = await wait_until_async(lambda: term.state.list_running(), timeout_seconds=30)
+        assert running.request.snapshot.name == "hour-1"
 
 
 @pytest.mark.parametrize(
@@ -65,47 +78,34 @@ async def test_stalled_listing_delays_no_other_waiting_retrain(deployment, stall
 async def test_discovery_does_not_stay_behind(deployment, completion_times, expected_times, monkeypatch):
     settings, submission_times = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0), []
     monkeypatch.setattr(type(deployment.config), "get_schedule", lambda config, name: settings)
-    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.Event().wait())
     async with run_leader(deployment.config) as term:
-        schedule_runner = schedule.ScheduleRunner(term, deployment.config, "default")
+        schedule_runner = schedule.ScheduleRunner(term, "default", {})
         for now in range(45):
             if now in completion_times:
                 deployment.write_snapshot(f"hour-{now}")
-            last_snapshot = term.queue.control.schedule.last_snapshot
-            await schedule_runner._process_due_times(settings, now)
-            submission_times += [now] * (term.queue.control.schedule.last_snapshot != last_snapshot)
+            last_snapshot = term.state.get_model("default").schedule.last_snapshot
+            await run_step_at(schedule_runner, settings, now)
+            submission_times += [now] * (term.state.get_model("default").schedule.last_snapshot != last_snapshot)
     assert submission_times == expected_times
 
 
-def test_epoch_pattern_ignores_the_local_time_zone(monkeypatch):
-    settings = ScheduleSettings(snapshot_pattern="ts=%s-%H-%%s", snapshot_lag_seconds=3600)
-    with monkeypatch.context() as patch:
-        patch.setenv("TZ", "JST-9")
-        time.tzset()
-        snapshot = schedule.format_snapshot(settings, 90_000.0)
-    time.tzset()
-    assert snapshot == "ts=86400-00-%s"
-
-
-async def test_alias_outlasts_its_record(deployment, monkeypatch):
-    monkeypatch.setattr(queue, "RETAINED_RECORD_COUNT", 1)
+async def test_waiting_retrain_keeps_its_id_once_its_snapshot_is_complete(deployment):
     async with run_leader(deployment.config) as term:
         await deployment.send_write("POST", "retrains", {"snapshot": "hour-1"})
-        [alias] = term.queue.control.waiting_ids
+        [retrain_id] = term.state.retrains
         deployment.write_snapshot("hour-1")
-        active = await wait_until_async(term.queue.get_active)
-        await deployment.send_write("POST", f"retrains/{active.id}/cancel", None)
-        assert alias not in term.queue.records
-        assert (await read_record(term.store, term.log, alias)).id == active.id
+        await wait_until_async(lambda: term.state.list_running())
+        assert list(term.state.retrains) == [retrain_id]
 
 
 @pytest.mark.parametrize(("error_count", "is_failed"), [(2, False), (3, True)])
 async def test_unexpected_exception_restarts_a_retrain_twice(deployment, monkeypatch, error_count, is_failed):
-    records, run_retrain = [], runner.RetrainRunner.run
+    attempts, run_retrain = [], runner.RetrainRunner.run
 
     async def run_after_errors(self):
-        records.append(self.record)
-        if len(records) <= error_count:
+        attempts.append(self.retrain)
+        if len(attempts) <= error_count:
             raise MemoryError
         await run_retrain(self)
 
@@ -113,6 +113,6 @@ async def test_unexpected_exception_restarts_a_retrain_twice(deployment, monkeyp
     deployment.write_snapshot("hour-1")
     async with run_leader(deployment.config) as term:
         await deployment.send_write("POST", "retrains", {"snapshot": "hour-1"})
-        await wait_until_async(lambda: len(records) > error_count or term.queue.get_active() is None)
-        [record] = term.queue.records.values()
-        assert (record.is_finished, record.attempt) == (is_failed, 3)
+        await wait_until_async(lambda: len(attempts) > error_count or not term.state.list_unfinished())
+        [retrain] = term.state.retrains.values()
+        assert (retrain.is_finished, retrain.attempt.number) == (is_failed, 3)

@@ -1,4 +1,4 @@
-"""A schedule without a pattern says why it cannot proceed: its snapshots are renamed, or its storage hangs."""
+"""A schedule without a pattern says why it cannot proceed: its series is ambiguous, or its storage hangs."""
 
 import asyncio
 import json
@@ -11,8 +11,8 @@ import pytest
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.nodes.coordinator import schedule, series, storage_timeout
-from tests.coordinator.test_follow_up import run_leader
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.coordinator.idle_leader import run_leader
+from tests.coordinator.test_schedule import run_step_at
 from tests.support.waiting import wait_until, wait_until_async
 
 DATED_NAMES = [f"2027-01-08T{hour:02}" for hour in range(3, 9)]
@@ -21,52 +21,49 @@ DATED_NAMES = [f"2027-01-08T{hour:02}" for hour in range(3, 9)]
 @pytest.fixture
 def run_due_times(deployment, tmp_path, monkeypatch):
     async def run_arrivals(arrivals):
-        """`arrivals` has the snapshots that are completed before each due time. A leading `=` sets a pattern for it.
+        """`arrivals` has the snapshots that are completed before each due time. `PATTERN:` sets a pattern for it.
 
         Return the submitted names, and the problem after each step.
         """
         submitted_names, problems, causes = {}, {}, []
         async with run_leader(deployment.config) as term:
-            schedule_runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
-            for index, names in enumerate(arrivals):
-                pattern = names[1:] if names.startswith("=") else None
+            schedule_runner = schedule.ScheduleRunner(term, "default", problems)
+            for index, arrival in enumerate(arrivals):
+                pattern, _, names = arrival.rpartition(":")
                 settings = ScheduleSettings(
-                    enabled=True, interval_seconds=10, preload_seconds=0, snapshot_pattern=pattern
+                    enabled=True, interval_seconds=10, preload_seconds=0, snapshot_pattern=pattern or None
                 )
-                monkeypatch.setattr(schedule_runner, "_get_settings", lambda settings=settings: settings)
-                for position, name in enumerate(names.lstrip("=").split()):
+                monkeypatch.setattr(type(deployment.config), "get_schedule", lambda *_, settings=settings: settings)
+                for position, name in enumerate(names.split()):
                     deployment.write_snapshot(name)
                     os.utime(tmp_path / "data" / name / "_SUCCESS", (1000 * index + position + 1,) * 2)
                 for now in range(10 * index, 10 * index + 10, 3):
-                    await schedule_runner._process_due_times(settings, now)
-                    submitted_names[term.queue.control.schedule.last_snapshot] = None
+                    await run_step_at(schedule_runner, settings, now)
+                    submitted_names[term.state.get_model("default").schedule.last_snapshot] = None
                     causes.append(problems.get("default", ""))
         return list(submitted_names), causes
 
-    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.Event().wait())
     return run_arrivals
-
-
-@expect_known_issue("a backfill or another model's new series looks the same")
-async def test_schedule_follows_renamed_snapshots(run_due_times):
-    names, _ = await run_due_times(["hour-1", "hour-2", *DATED_NAMES])
-    check_expectation(names[-1] == DATED_NAMES[-1], names)
 
 
 @pytest.mark.parametrize(
     ("own_names", "other_names"),
     [(["hour-1", "hour-2"], DATED_NAMES), (["dt=1/hour=1"], [f"dt=2/h={hour}" for hour in range(5)])],
 )
-async def test_schedule_names_the_snapshot_that_it_ignores_after_a_rename(run_due_times, own_names, other_names):
+async def test_schedule_follows_one_pattern(run_due_times, own_names, other_names):
     names, causes = await run_due_times([*own_names, *other_names])
-    assert names == own_names
-    assert f"{other_names[-1]!r} is ignored" in causes[-1] and "set snapshot_pattern" in causes[-1]
+    assert names == own_names and not any(causes)
 
 
 async def test_pattern_for_one_due_time_changes_the_form(run_due_times):
-    names, causes = await run_due_times(["hour-1", "run-1", "run-2", "run-3", "=run-4", "run-5"])
-    assert names == ["hour-1", "run-4", "run-5"]
-    assert any(causes) and not causes[-1]
+    names, causes = await run_due_times(["hour-1", "run-1", "run-2", "run-3", "run-%N:run-4", "run-5"])
+    assert names == ["hour-1", "run-4", "run-5"] and not causes[-1]
+
+
+async def test_schedule_asks_for_a_pattern_if_the_root_starts_with_two_series(run_due_times):
+    names, causes = await run_due_times(["hour-0 day-1"])
+    assert names == [None] and all("set snapshot_pattern" in cause for cause in causes)
 
 
 async def test_schedule_keeps_its_form_during_a_long_backfill(run_due_times):
@@ -81,16 +78,14 @@ def list_hours(start, stop):
 @pytest.mark.parametrize(
     "arrivals",
     [
-        pytest.param(["hour-0 day-1", *list_hours(1, 8), "day-2"], id="one snapshot"),
+        pytest.param(["day-%N:hour-0 day-1", *list_hours(1, 8), "day-2"], id="one snapshot"),
         pytest.param(["day-0", "hour-0 day-1", *list_hours(1, 8), "day-2"], id="two snapshots"),
         pytest.param(["day-0", "hour-0 day-1", " ".join(list_hours(1, 50)), *list_hours(50, 56)], id="long series"),
         pytest.param(["day-0", "", "", "", "day-1", *list_hours(0, 6), "day-2"], id="new series"),
         pytest.param(["dt=1", *(f"dt={day}/part=0" for day in range(2, 8))], id="marked shards"),
     ],
 )
-async def test_healthy_schedule_beside_another_series_has_no_problem(run_due_times, tmp_path, arrivals):
-    for name in ("day-0", "day-1") if arrivals[0] == "hour-0 day-1" else ():  # They decide the first choice of form.
-        (tmp_path / "data" / name).mkdir(parents=True)
+async def test_healthy_schedule_beside_another_series_has_no_problem(run_due_times, arrivals):
     names, causes = await run_due_times(arrivals)
     assert names == [name for name in " ".join(arrivals).split() if "hour" not in name and "part" not in name]
     assert not any(causes)
@@ -116,7 +111,7 @@ async def test_schedule_reports_a_hung_listing_and_continues_without_its_result(
             causes = await asyncio.to_thread(wait_until, read_causes)
             assert "the search for the newest snapshot in the data root has not returned within" in causes[0]
             is_repaired.set()
-            assert await wait_until_async(lambda: term.queue.control.schedule.last_snapshot) == "hour-1"
+            assert await wait_until_async(lambda: term.state.get_model("default").schedule.last_snapshot) == "hour-1"
             await asyncio.to_thread(wait_until, lambda: not read_causes())
         finally:
             may_return.set()
@@ -135,13 +130,12 @@ async def test_storage_that_is_slower_than_the_longest_timeout_is_not_starved(mo
     assert error_count < 1000
 
 
-async def test_schedule_names_a_nested_marker_until_a_pattern_has_set_the_depth(run_due_times):
-    names, causes = await run_due_times(["2027/03/01/21", "=2027/03/01/22", "2027/03/01/23"])
-    assert names[1:] == ["2027/03/01/22", "2027/03/01/23"]
-    assert all("'2027/03/01/21' is ignored" in cause and "set snapshot_pattern" in cause for cause in causes[:4])
-    assert not any(causes[4:])
+async def test_schedule_discovers_nested_dates(run_due_times):
+    names, causes = await run_due_times(expected := [f"2027/03/01/{hour}" for hour in (21, 22, 23)])
+    assert names == expected and not any(causes)
 
 
-async def test_first_snapshot_with_a_marked_shard_is_no_problem(run_due_times):
+async def test_first_snapshot_with_a_marked_shard_waits_for_its_own_marker(run_due_times):
     names, causes = await run_due_times(["hour-1/us-east-1", "", "", "hour-1"])
-    assert names[1:] == ["hour-1"] and not any(causes)
+    assert names[1:] == ["hour-1"] and not any(causes[12:])
+    assert all("'hour-1/us-east-1'" in cause and "set snapshot_pattern" in cause for cause in causes[:12])

@@ -7,7 +7,7 @@ import pytest
 from detnewton import Client
 from detnewton.nodes.coordinator import driver
 from detnewton.scheduler.workers import Worker
-from tests.coordinator.test_follow_up import run_leader
+from tests.coordinator.idle_leader import run_leader
 from tests.support.deployment import run_node
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until

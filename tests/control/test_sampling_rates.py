@@ -1,0 +1,126 @@
+"""The recorded sampling rates that a window uses."""
+
+import pytest
+
+from detnewton.control import commands, draft, outcomes
+from detnewton.control.snapshots import find_rate_conflicts
+from detnewton.formats.reports import RetrainState
+from tests.control.world import ROUND, World
+
+
+def submit_rate(world, model, hour, rate, **fields):
+    retrain_id = world.submit(f"hour-{hour}", model=model, negative_sampling_rate=rate, **fields)
+    assert retrain_id, world.refusal
+    return retrain_id
+
+
+def publish_rates(*statements, **settings):
+    """Each statement is a model, an hour and a rate."""
+    world = World(hours=range(6))
+    for statement in statements:
+        submit_rate(world, *statement, **settings)
+        world.finish()
+    return world
+
+
+def list_skipped_hours(world, model="default"):
+    """The window is that of hour-5, whose rate is 0.1."""
+    world.fail_over()
+    request = world.build_request("hour-5", model, negative_sampling_rate=0.1)
+    return [hour for hour in range(5) if find_rate_conflicts(world.state, request, [f"hour-{hour}"])]
+
+
+@pytest.mark.parametrize(("rate", "expected"), [(1.0, []), (0.5, [1, 2, 3, 4])])
+@pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
+def test_another_rate_between_own_snapshots_counts_if_it_was_set(model, other_model, rate, expected):
+    assert list_skipped_hours(publish_rates((model, 0, 0.1), (other_model, 4, rate)), model) == expected
+
+
+@pytest.mark.parametrize("rate", [1.0, 0.5])
+@pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
+def test_own_rates_outrank_those_of_another_model(model, other_model, rate):
+    world = publish_rates((model, 0, 0.1), (other_model, 0, rate), (other_model, 4, rate))
+    assert list_skipped_hours(world, model) == []
+
+
+def test_another_model_does_not_admit_a_snapshot_inside_a_run_of_another_own_rate():
+    world = publish_rates(*(("default", hour, 0.5) for hour in (0, 2, 4)), ("ranking", 2, 0.1))
+    assert list_skipped_hours(world) == [0, 1, 2, 3, 4]
+
+
+def test_only_statement_about_a_snapshot_counts():
+    world = publish_rates(("default", 0, 0.5), ("default", 4, 0.5), ("ranking", 2, 0.1))
+    assert list_skipped_hours(world) == [0, 1, 3, 4]
+
+
+def test_named_model_that_never_set_a_rate_is_ignored():
+    assert list_skipped_hours(publish_rates(("ranking", 4, 1.0))) == []
+
+
+@pytest.mark.parametrize("earlier_rate", [1.0, 0.2])
+@pytest.mark.parametrize("feature_count", [3, 300])
+def test_new_model_uses_the_rates_of_another_with_settings_of_any_length(feature_count, earlier_rate):
+    features = tuple(f"long_feature_name_{index}" for index in range(feature_count))
+    world = publish_rates(*(("default", *pair) for pair in enumerate([earlier_rate] * 2 + [0.1])), features=features)
+    assert list_skipped_hours(world, "challenger") == [0, 1]
+
+
+@pytest.mark.parametrize(("rates", "expected"), [([0.2, 0.2, 0.1], [0, 1]), ([1.0, 1.0, 0.1], [0, 1]), ([1.0] * 3, [])])
+def test_rates_of_a_model_with_another_weight_count_if_both_models_state_rates(rates, expected):
+    world = publish_rates(*(("default", *pair) for pair in enumerate(rates)), weight="w")
+    assert list_skipped_hours(world, "challenger") == expected
+
+
+def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts(monkeypatch):
+    monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 1)
+    world = publish_rates()
+    for hour, rate in enumerate([0.1, 0.1, 0.04, 0.1, 0.1, 0.1]):
+        submit_rate(world, "default", hour, rate)
+    assert list_skipped_hours(world) == [2]
+
+
+def test_rate_of_a_candidate_counts_once_it_is_promoted():
+    world = publish_rates(*(("default", hour, 0.1) for hour in range(5)))
+    submit_rate(world, "default", 4, 0.15, publish=False)
+    assert world.finish() and list_skipped_hours(world) == []
+    assert world.republish(-1) and list_skipped_hours(world) == [4]
+
+
+@pytest.mark.parametrize("state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
+def test_revert_or_repetition_states_a_rate_again(state):
+    world = publish_rates(*(("default", hour, 0.1) for hour in range(5)))
+    submit_rate(world, "default", 4, 1.0)
+    assert world.finish(state) and list_skipped_hours(world) == [4]
+    assert world.republish(4) if state is RetrainState.PUBLISHED else submit_rate(world, "default", 4, 0.1)
+    assert list_skipped_hours(world) == []
+
+
+def test_cancelled_retrain_does_not_replace_a_rate():
+    world = publish_rates(("default", 4, 0.1))
+    world.apply(commands.CommitRound(submit_rate(world, "default", 4, 1.0), 1, ROUND))
+    assert world.cancel() and world.state.get_model("default").snapshots["hour-4"].sampling.rate == 0.1
+
+
+def test_records_are_bounded_for_each_model(monkeypatch):
+    monkeypatch.setattr(draft, "MAX_SNAPSHOT_COUNT", 3)
+    world = publish_rates(*((model, hour, 0.1) for model in ("default", "other") for hour in range(5)))
+    assert [list(model.snapshots) for model in world.state.models.values()] == [["hour-2", "hour-3", "hour-4"]] * 2
+
+
+def test_recurring_name_without_a_statement_may_have_the_rate_of_either_neighbor():
+    world = World(hours=range(10, 16))
+    for hour, rate in ((10, 0.5), (13, 0.1)):
+        submit_rate(world, "default", hour, rate, pattern="hour-%H", time=3600 * hour)
+        world.finish()
+    request = world.build_request("hour-15", pattern="hour-%H", time=3600 * 15, negative_sampling_rate=0.1)
+    times = {f"hour-{hour}": 3600 * hour for hour in range(11, 15)}
+    assert list(find_rate_conflicts(world.state, request, times, times)) == ["hour-11", "hour-12"]
+
+
+def test_superseded_retrain_replaces_the_rate_of_the_previous_cycle():
+    world = World(hours=(10, 11))
+    submit_rate(world, "default", 10, 0.1, pattern="hour-%H", time=3600 * 10)
+    world.finish()
+    for hour in (10, 11):
+        submit_rate(world, "default", hour, 0.5, pattern="hour-%H", time=3600 * (24 + hour))
+    assert world.state.get_model("default").snapshots["hour-10"].sampling.rate == 0.5
