@@ -27,6 +27,11 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
         snapshot_key=attempt.files.snapshot_key,
         request_revision=retrain.request_revision,
     )
+    served = model.publication
+    if served and served.retrain_id == retrain.id and attempt.is_follow_up and not is_rollback:
+        # Like any repetition, a follow-up ends no queued retrain.
+        queued_revisions = (other.request_revision for other in draft.state.list_publishing(request.model))
+        publication = replace(publication, request_revision=min([retrain.request_revision, *queued_revisions]))
     if is_rollback:
         draft.update_model(request.model, watermarks=model.newest_times)
     if is_rollback or changes_label:
@@ -203,13 +208,14 @@ def _record_decision(draft: StateDraft, model_name: str) -> None:
 
 
 def end_refused_retrains(draft: StateDraft, model_name: str) -> None:
-    """Keep the invariant that every unfinished retrain may publish."""
+    """End the unfinished retrains that may not replace the new model in service."""
     model = draft.state.get_model(model_name)
     assert model.publication is not None
     for retrain in draft.state.list_publishing(model_name):
         if retrain.request_revision < model.decision_revision:
-            retrain = draft.update_retrain(retrain.id, allows_older=False, allows_label_change=False)
-        if refusal := admission.describe_refusal(model, retrain):
+            draft.update_retrain(retrain.id, allows_older=False, allows_label_change=False)
+    for retrain in draft.state.list_publishing(model_name):
+        if refusal := admission.describe_refusal(draft.state, retrain):
             prefix = f"superseded by version {model.publication.version}"
             reason = refusal if refusal.startswith(prefix) else f"{prefix}: {refusal}"
             interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason)

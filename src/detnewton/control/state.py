@@ -9,6 +9,7 @@ import msgspec
 
 from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
@@ -58,7 +59,7 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
 
     def compute_id(self) -> str:
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
-        settings = msgspec.structs.asdict(self.settings)
+        settings = msgspec.structs.asdict(reserve_columns(self.settings, set()))  # It normalizes `reserved_columns`.
         changed = sorted((name, value) for name, value in settings.items() if value != _DEFAULT_SETTINGS[name])
         return compute_digest(encode_value((self.model, self.snapshot, self.publish, changed)))[:24]
 
@@ -75,6 +76,9 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     window_keys: dict[str, str] = {}
     """The key of each complete older snapshot, including those that a verdict skips."""
     skipped_snapshots: dict[str, str] = {}
+
+    def has_same_keys(self, other: "FileSet | None") -> bool:
+        return other is not None and (self.snapshot_key, self.window_keys) == (other.snapshot_key, other.window_keys)
 
 
 class Origin(enum.StrEnum):
@@ -109,7 +113,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     failed_check: FailedCheck | None = None
     """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
     is_follow_up: bool = False
-    """It repeats an attempt that left data out."""
+    """It repeats an attempt that left data out, or whose files had other change times."""
     error_count: int = 0
     """The unexpected exceptions of the attempts that it continues."""
     yielded_at: float | None = None
