@@ -92,6 +92,8 @@ def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
 def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
     """Return why `retrain` needs `allows_older` to follow the retrains that are about to publish."""
     others = (other for other in state.list_publishing(retrain.request.model) if other.is_runnable)
+    if continues_series(state.get_model(retrain.request.model), retrain.request.snapshot):
+        others = (other for other in others if other.request.snapshot.is_newer_than(retrain.request.snapshot))
     conflicts = (describe_order_conflict(retrain.request.snapshot, other.request.snapshot) for other in others)
     return next(filter(None, conflicts), None)
 
