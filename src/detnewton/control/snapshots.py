@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, TrainingRequest
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
-from detnewton.formats.snapshot_pattern import parse_logical_time
+from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.verdicts.ledger import Verdict, has_content_key
 
 
@@ -31,25 +31,32 @@ def find_failures(model: ModelRecord, settings: TrainingSettings, catalogs: Iter
     return {name: verdict for name, verdict in verdicts.items() if verdict and verdict.is_failure}
 
 
-def find_rate_conflicts(state: ClusterState, request: TrainingRequest, names: Iterable[str]) -> dict[str, str]:
-    """Return the cause for each of the older snapshots `names` that may have another `negative_sampling_rate`.
+def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Mapping[str, int]) -> dict[str, str]:
+    """Return the cause for each older snapshot in `times` that may have another `negative_sampling_rate`.
 
     The files do not reveal their rate. One for which none was stated may have that of either neighbour.
     """
     rate, rates, causes = request.settings.negative_sampling_rate, _collect_rates(state, request), {}
     if set(rates.values()) == {rate}:
         return {}
-    times = ((parse_logical_time(request.pattern, name), name) for name in rates if request.pattern)
-    stated = sorted((time, name) for time, name in times if time is not None)
-    for name in names:
+    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in rates)
+    stated = sorted((time, name) for time, name in stated_times if time is not None)
+    for name, time in times.items():
         neighbors = [name]
         if name not in rates:
-            index = bisect_left(stated, (parse_logical_time(request.pattern, name) or 0, name))
+            index = bisect_left(stated, (time, name))
             neighbors = [other for _, other in stated[max(0, index - 1) : index + 1]]
         if other := next((other for other in neighbors if rates[other] != rate), None):
             subject = "it has" if other == name else f"its rate is unknown, and {other!r} has"
             causes[name] = f"{subject} negative_sampling_rate = {rates[other]}, whereas this retrain has {rate}"
     return causes
+
+
+def _find_series_time(state: ClusterState, request: TrainingRequest, name: str) -> int | None:
+    if not (matches_pattern(request.pattern, name) and is_wrapping(request.pattern)):
+        return parse_logical_time(request.pattern, name)
+    record = request.snapshot if name == request.snapshot.name else state.get_model(request.model).snapshots.get(name)
+    return record.time.value if record and record.time else None
 
 
 def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:

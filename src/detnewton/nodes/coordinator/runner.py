@@ -157,8 +157,8 @@ class RetrainRunner:
             if window is None or files.listing is None:
                 return
             if not term.config.snapshots.independent_windows:
-                names = [catalog.snapshot for catalog in window.catalogs[1:]]
-                if causes := find_rate_conflicts(term.state, request, names):
+                times = {item.snapshot: files.listing.logical_times[item.snapshot] for item in window.catalogs[1:]}
+                if causes := find_rate_conflicts(term.state, request, times):
                     raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
             table_digests = []
             with suppress(DetnewtonError, msgspec.DecodeError):

@@ -39,6 +39,8 @@ class WindowListing:
     """Newest first."""
     ages: list[int]
     """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
+    logical_times: dict[str, int]
+    """Of the older snapshots."""
     skipped_snapshots: dict[str, str]
     """The cause for each older snapshot that was skipped."""
     reusable_snapshots: dict[str, Snapshot]
@@ -104,10 +106,11 @@ def list_window(
     dated_series = takewhile(lambda _: not (unlisted and spec.settings.half_life), series)
     candidates = islice(dated_series, LOOKBACK_FACTOR * window_size)
     older: list[Snapshot] = []
-    ages = [0]
+    ages, logical_times = [0], dict[str, int]()
     skipped: dict[str, str] = {}
     thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
     while batch := dict(islice(candidates, window_size - 1 - len(older) - len(unreplaced_names))):
+        logical_times |= batch
         for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, list(batch), thread_count), strict=True):
             if cause is None:
                 older.append(reusable[name])
@@ -119,6 +122,7 @@ def list_window(
         spec=spec,
         snapshots=[newest, *older],
         ages=ages,
+        logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
