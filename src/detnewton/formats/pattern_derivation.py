@@ -81,7 +81,7 @@ def has_time_label(component: str) -> bool:
 
 def _find_counter_unit(prefix: str) -> str | None:
     """A single letter labels a counter only as a key: `d=3` is a day, but `d3` and `s3` are no times."""
-    is_letter = len(_LABEL.findall(prefix)[0]) == 1 and not prefix.endswith("=")
+    is_letter = [len(word) for word in _list_label_words(prefix)[-1:]] == [1] and not prefix.endswith("=")
     return None if is_letter else next(iter(_list_units(prefix)), None)
 
 
