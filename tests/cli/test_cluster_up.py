@@ -8,6 +8,7 @@ import urllib.request
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from acceptance.processes import is_running
 from detnewton import Model
@@ -166,4 +167,6 @@ def test_client_commands(tmp_path, start_cluster):
     target = ["--data-directory", tmp_path / "restored/replicas/replica-0"]
     run_client("restore", tmp_path / "backup", *target, "--minimum-version", reverted.version)
     restored = start_cluster(tmp_path / "data", replica_count=1, state_directory=tmp_path / "restored")
-    assert restored.client.get_model() == reverted
+    assert restored.client.get_model(reverted.version) == reverted
+    served = restored.client.get_model()
+    assert served.version > reverted.version and replace(served, version=reverted.version) == reverted

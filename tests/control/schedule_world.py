@@ -31,6 +31,8 @@ class ScheduleWorld(World):
     def _check_publication(self, *_):
         """The invariants of `World` read each name as a counter."""
 
+    _raise_watermark = _check_publication
+
     def configure_schedule(self, pattern, lag_hours=0, **fields):
         fields |= {"snapshot_pattern": pattern, "snapshot_lag_seconds": 3600 * lag_hours}
         settings = ScheduleSettings(enabled=True, **fields) if pattern else None

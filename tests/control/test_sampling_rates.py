@@ -27,7 +27,7 @@ def list_skipped_hours(world, model="default"):
     """The window is that of hour-5, whose rate is 0.1."""
     world.fail_over()
     request = world.build_request("hour-5", model, negative_sampling_rate=0.1)
-    return [hour for hour in range(5) if find_rate_conflicts(world.state, request, [f"hour-{hour}"])]
+    return [hour for hour in range(5) if find_rate_conflicts(world.state, request, {f"hour-{hour}": hour})]
 
 
 @pytest.mark.parametrize(("rate", "expected"), [(1.0, []), (0.5, [1, 2, 3, 4])])
@@ -114,7 +114,7 @@ def test_recurring_name_without_a_statement_may_have_the_rate_of_either_neighbor
         world.finish()
     request = world.build_request("hour-15", pattern="hour-%H", time=3600 * 15, negative_sampling_rate=0.1)
     times = {f"hour-{hour}": 3600 * hour for hour in range(11, 15)}
-    assert list(find_rate_conflicts(world.state, request, times, times)) == ["hour-11", "hour-12"]
+    assert list(find_rate_conflicts(world.state, request, times)) == ["hour-11", "hour-12"]
 
 
 def test_superseded_retrain_replaces_the_rate_of_the_previous_cycle():

@@ -150,7 +150,7 @@ async def test_deleted_file_blocks_only_a_model_that_includes_it(leader, tmp_pat
 
 async def test_hung_listing_delays_the_retrain_and_is_replaced(leader, monkeypatch):
     async with leader.watch_files() as watcher:
-        monkeypatch.setattr(listing, "SLOW_LISTING_SECONDS", 0.01)
+        monkeypatch.setattr(file_watcher, "SLOW_LISTING_SECONDS", 0.01)
         monkeypatch.setattr(listing, "LISTING_TIMEOUT_SECONDS", 0.5)
         reasons, set_reason = [], watcher._set_waiting_reason
         watcher._set_waiting_reason = lambda cause: (reasons.append(watcher.waiting_reason), set_reason(cause))
