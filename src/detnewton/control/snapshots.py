@@ -39,17 +39,32 @@ def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Ma
     rate, rates, causes = request.settings.negative_sampling_rate, _collect_rates(state, request), {}
     if set(rates.values()) == {rate}:
         return {}
-    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in rates)
-    stated = sorted((time, name) for time, name in stated_times if time is not None)
-    for name, time in times.items():
-        neighbors = [name]
-        if name not in rates:
-            index = bisect_left(stated, (time, name))
-            neighbors = [other for _, other in stated[max(0, index - 1) : index + 1]]
+    for name, neighbors in _find_neighbors(state, request, rates, times).items():
         if other := next((other for other in neighbors if rates[other] != rate), None):
             subject = "it has" if other == name else f"its rate is unknown, and {other!r} has"
             causes[name] = f"{subject} negative_sampling_rate = {rates[other]}, whereas this retrain has {rate}"
     return causes
+
+
+def _find_neighbors(
+    state: ClusterState, request: TrainingRequest, rates: Mapping[str, float], times: Mapping[str, int]
+) -> dict[str, list[str]]:
+    """Return for each snapshot in `times` its own name if `rates` has it, else the adjacent names in `rates`."""
+    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in rates)
+    stated, neighbors = sorted((time, name) for time, name in stated_times if time is not None), {}
+    for name, time in times.items():
+        index = bisect_left(stated, (time, name))
+        neighbors[name] = [name] if name in rates else [other for _, other in stated[max(0, index - 1) : index + 1]]
+    return neighbors
+
+
+def _interrupts_rate(
+    state: ClusterState, request: TrainingRequest, rates: Mapping[str, float], names: Iterable[str]
+) -> bool:
+    """Return whether one of `names` lies between two snapshots that have the same rate, other than 1."""
+    times = {name: time for name in names if (time := _find_series_time(state, request, name)) is not None}
+    pairs = _find_neighbors(state, request, rates, times).values()
+    return any(len(pair) == 2 and rates[pair[0]] == rates[pair[1]] != 1 for pair in pairs)
 
 
 def _find_series_time(state: ClusterState, request: TrainingRequest, name: str) -> int | None:
@@ -73,6 +88,7 @@ def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, f
         is_set = any(item.rate != 1 for item in stated.values())
         has_same_columns = all(item.columns == own.columns for item in stated.values())
         is_comparable = (is_set or model_name == DEFAULT_MODEL) if has_same_columns else (is_set and own.rate != 1)
+        is_comparable = is_comparable and (is_set or not _interrupts_rate(state, request, rates, stated))
         if is_comparable and all(rates.get(name, item.rate) == item.rate for name, item in stated.items()):
             rates |= {name: item.rate for name, item in stated.items()}
     return rates
