@@ -77,3 +77,17 @@ def test_pattern_that_contradicts_the_recorded_time_needs_allow_older():
         world.request_name("08-01-2027", pattern="%m-%d-%Y")
     world.request_name("08-01-2027", pattern="%m-%d-%Y", allows_older=True)
     assert world.finish() and world.get_served_snapshot() == "08-01-2027"
+
+
+def test_schedule_follows_a_renamed_counter_after_allow_older_and_a_pattern_for_one_due_time():
+    world = ScheduleWorld("run-%N")
+    world.request_name("run-7")
+    world.finish()
+    world.request_name("hour-1", allows_older=True)
+    world.finish()
+    world.configure_schedule("hour-%N", interval_seconds=60)
+    for hour in (2, 3):
+        world.file_versions = {f"hour-{hour}": 0}
+        assert world.run_schedule(advances=True) and world.finish() and world.set_schedule(True)
+        assert world.get_served_snapshot() == f"hour-{hour}"
+    assert get_followed_pattern(world.state, ScheduleSettings(), "default") == "hour-%N"

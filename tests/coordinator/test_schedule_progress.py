@@ -56,11 +56,6 @@ async def test_schedule_follows_one_pattern(run_due_times, own_names, other_name
     assert names == own_names and not any(causes)
 
 
-async def test_pattern_for_one_due_time_changes_the_form(run_due_times):
-    names, causes = await run_due_times(["2027-01-01", "02.01.2027", "%d.%m.%Y:03.01.2027", "04.01.2027"])
-    assert names == ["2027-01-01", "03.01.2027", "04.01.2027"] and not causes[-1]
-
-
 async def test_pattern_of_another_counter_needs_allow_older(run_due_times):
     names, causes = await run_due_times(["hour-1", "run-1", "run-%N:run-2"])
     assert names == ["hour-1"] and "'run-2'" in causes[-1] and "--allow-older" in causes[-1]

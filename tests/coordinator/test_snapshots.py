@@ -9,13 +9,13 @@ import pytest
 
 from detnewton.cluster.source import prepare_source
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
+from detnewton.control.schedule import compute_due_time, name_due_snapshot
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation, compute_listing_digest, list_snapshot_files
 from detnewton.data.manifest import write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator.schedule import compute_due_time, format_snapshot
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.window import list_window
 from detnewton.verdicts.ledger import Verdict
@@ -287,4 +287,4 @@ def test_each_site_has_its_own_files(tmp_path):
 def test_pattern_names_the_previous_hour_in_utc(minute, expected):
     settings = ScheduleSettings(offset_seconds=120, snapshot_pattern="%Y-%m-%dT%H", snapshot_lag_seconds=3600)
     due_at = compute_due_time(settings, calendar.timegm((2027, 1, 7, 0, minute, 0)))
-    assert format_snapshot(settings, due_at) == expected
+    assert name_due_snapshot(settings, due_at).name == expected

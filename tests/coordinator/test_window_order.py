@@ -74,7 +74,7 @@ def test_name_must_match_the_declared_pattern(tmp_path, list_snapshots):
         list_snapshots(tmp_path, "hour-1", 2, snapshot_pattern="%F")
 
 
-@pytest.mark.parametrize("prefix", ["advertisers/20011", "mnt/d", "customer="])
+@pytest.mark.parametrize("prefix", ["advertisers/20011", "mnt/d", "model_w", "customer="])
 def test_train_stays_in_a_parent_whose_number_is_no_time(tmp_path, prefix):
     create_snapshots(tmp_path, f"{prefix}1/hour=1 {prefix}0/hour=1")
     assert get_names(list_train_window(tmp_path, f"{prefix}1/hour=1", 2)) == ["hour=1"]
