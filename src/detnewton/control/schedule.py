@@ -18,6 +18,7 @@ from detnewton.control.state import (
     FileSet,
     Interruption,
     LogicalTime,
+    ModelRecord,
     Origin,
     Retrain,
     SnapshotId,
@@ -25,7 +26,7 @@ from detnewton.control.state import (
 )
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.formats.snapshot_pattern import format_snapshot_name, get_time_scale
+from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, get_time_scale, is_wrapping
 
 RECORDED_DUE_TIME_COUNT = 100
 _RECORDED_OVERRIDE_COUNT = 100
@@ -54,6 +55,11 @@ def get_settings(state: ClusterState, config: DeploymentConfig, model_name: str)
     return state.get_model(model_name).schedule.override or config.get_schedule(model_name)
 
 
+def list_schedules(config: DeploymentConfig, model: ModelRecord, model_name: str) -> list[ScheduleSettings]:
+    """Return the settings whose patterns and markers apply to the model's requests."""
+    return [item for item in (model.schedule.override, config.get_schedule(model_name)) if item]
+
+
 def is_plain_pause(override: ScheduleSettings) -> bool:
     """Return whether `override` is disabled, and has the `interval_seconds` of a body that omits it."""
     return not override.enabled and override.interval_seconds == ScheduleSettings().interval_seconds
@@ -70,14 +76,17 @@ def name_due_snapshot(settings: ScheduleSettings, due_time: float) -> SnapshotId
     unix_time, pattern = math.floor(due_time - settings.snapshot_lag_seconds), settings.snapshot_pattern
     if pattern is None or (name := format_snapshot_name(pattern, unix_time)) is None:
         return None
-    return SnapshotId(name, parse_snapshot(pattern, name).time or LogicalTime("", unix_time))
+    return SnapshotId(
+        name, parse_snapshot(pattern, name).time or LogicalTime("", find_period_start(pattern, unix_time))
+    )
 
 
 def get_followed_pattern(state: ClusterState, settings: ScheduleSettings, model_name: str) -> str:
     """Return the pattern of the series in which to discover snapshots. It is empty until the model has one."""
     model = state.get_model(model_name)
-    retrains = state.retrains.get(model.schedule.last_retrain_id or ""), *state.list_publishing(model_name)
-    patterns = settings.snapshot_pattern, model.pattern, *(item.request.pattern for item in retrains if item)
+    last = state.retrains.get(model.schedule.last_retrain_id or "")
+    queued_patterns = (retrain.request.pattern for retrain in state.list_publishing(model_name))
+    patterns = settings.snapshot_pattern, last.request.pattern if last else "", model.pattern, *queued_patterns
     return next(filter(None, patterns), "")
 
 
@@ -126,12 +135,21 @@ def _is_known_snapshot(state: ClusterState, model_name: str, snapshot: SnapshotI
     return snapshot.name in model.snapshots and admission.describe_rollback(model, snapshot) is not None
 
 
+def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discovery) -> bool:
+    """Return whether the newest snapshot has failed, or was rejected or withdrawn, so that it may hide new ones."""
+    model, snapshot = state.get_model(model_name), parse_snapshot(discovery.pattern, discovery.name)
+    if model.publication is None or snapshot.name not in model.snapshots or state.list_publishing(model_name):
+        return False
+    return snapshot.is_newer_than(model.publication.snapshot) and _is_known_snapshot(state, model_name, snapshot)
+
+
 def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     state, request = draft.state, command.request
     retrain = build_retrain(draft, request, Origin.SCHEDULE)
     if (previous := state.retrains.get(retrain.id)) is None or _needs_attempt(previous, command.listing):
         _check_label(draft, request.model)
         admission.check_admission(state, retrain)
+        _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
     fired_times = state.get_model(request.model).schedule.fired_due_times
     if command.due_time is not None:
@@ -139,6 +157,15 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     draft.update_schedule(
         request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
     )
+
+
+def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
+    """End scheduled retrains that `due` cannot supersede, because another pattern, lag or clock gave their times."""
+    for other in draft.state.list_publishing(due.request.model):
+        pattern, is_older = other.request.pattern, due.request.snapshot.is_newer_than(other.request.snapshot)
+        is_waiting = other.attempt.origin is Origin.SCHEDULE and not other.is_runnable
+        if is_waiting and not is_older and (pattern != due.request.pattern or is_wrapping(pattern)):
+            interrupt_attempt(draft, other, Interruption.SUPERSEDED, f"superseded by retrain {due.id}")
 
 
 def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
@@ -167,8 +194,8 @@ def _check_label(draft: StateDraft, model_name: str) -> None:
 
 
 def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> None:
-    publication = draft.state.get_model(model_name).publication
-    if pattern and publication and (time := publication.snapshot.time) and time.scale != get_time_scale(pattern):
+    model = draft.state.get_model(model_name)
+    if pattern and (publication := model.publication) and get_time_scale(pattern) not in model.newest_times:
         raise ApiError(
             ErrorCode.CONFLICT,
             f"nothing orders the snapshots of snapshot_pattern {pattern!r} against {publication.snapshot.name!r}, "
