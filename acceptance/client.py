@@ -90,7 +90,7 @@ class Client:
         return self.wait_for_state(self.submit_retrain(request))
 
     def wait_for_follow_up(self, retrain_id: str) -> Exchange:
-        """Return the final status of the retrain that the cluster starts when the data of `retrain_id` returns."""
+        """Return the final status of the attempt that the cluster starts when the data of `retrain_id` returns."""
 
         def read_follow_up_id() -> str | None:
             return self.send("GET", f"/v1/retrains/{retrain_id}").answer.get("follow_up_id")

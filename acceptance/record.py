@@ -91,8 +91,6 @@ class ScheduleWindow:
     start: float
     end: float
     due_times: dict[str, float]
-    late_snapshots: dict[str, float] = field(default_factory=dict)
-    """The time at which each snapshot that missed its due time was complete."""
 
 
 @dataclass

@@ -20,7 +20,6 @@ import pyarrow.parquet as pq
 
 from detnewton.data.chunks import ChunkLoader
 from detnewton.data.downloads import ReadAhead
-from detnewton.data.remote_parquet import _list_chunk_ranges
 from detnewton.errors import DetnewtonError
 from detnewton.numerics.parquet.fields import Job
 from tests.data.test_page_decoder import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
@@ -72,8 +71,8 @@ def corrupt_footers(path, table, generator, trial_count):
     def run_trial():
         with suppress(OSError, ValueError, KeyError, pa.ArrowException, DetnewtonError):
             for span in list_spans(path, []):
-                columns = list(range(span.pages.layout.metadata.num_columns))
-                ReadAhead(span.pages.layout.file, _list_chunk_ranges(span.pages.layout, span.pages.row_groups, columns))
+                layout = span.pages.layout
+                ReadAhead(layout.file, layout.list_chunk_ranges(span.pages.row_groups, table.column_names))
         with suppress(DetnewtonError):
             return classify_values(load_features(), intact_features, read_with_arrow)
         return OUTCOMES[0]

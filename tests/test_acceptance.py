@@ -55,7 +55,7 @@ def alter_entry(record, version, /, **changes):
 
 
 def get_final_version(record, snapshot):
-    """Return the version of the snapshot's first finished retrain, not that of a follow-up."""
+    """Return the version of the snapshot's first finished attempt, not that of a follow-up."""
     statuses = select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)
     return next(status.answer["version"] for status in statuses if status.answer["state"] in FINAL_STATES)
 
@@ -111,7 +111,8 @@ def generate_altered_records(original):
         ("outcomes_final", lambda r: alter_answers(r, [last_status], lambda _: {"state": "pending"})),
         ("outcomes_final", lambda r: alter_exchanges(r, [last_status], status=404)),
         ("submissions_idempotent", lambda r: alter_answers(r, [second_submission], lambda _: {"id": "other"})),
-        ("submissions_idempotent", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
+        ("published_once", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
+        ("outcomes_final", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(replace(window, is_enabled=False))),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(window_without_retrain)),
     ]

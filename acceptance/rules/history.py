@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -31,6 +32,9 @@ class History:
         self.statuses += [(exchange, status) for exchange in lists for status in exchange.answer["retrains"]]
         self.statuses.sort(key=lambda pair: pair[0].end)
         self.retrains = {status["id"]: status for _, status in self.statuses}
+        self.statuses_by_id: dict[str, list[tuple[Exchange, Json]]] = defaultdict(list)
+        for exchange, status in self.statuses:
+            self.statuses_by_id[status["id"]].append((exchange, status))
         self.trained_models = [exchange.answer for exchange in record.exchanges if exchange.path == "model"]
 
     def select(self, method: str, path_pattern: str, statuses: tuple[int | None, ...] = (200,)) -> list[Exchange]:

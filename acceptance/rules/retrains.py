@@ -1,7 +1,7 @@
 """Retrains, publications, the release gate and the schedule."""
 
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 
 from acceptance.record import ScheduleWindow
 from acceptance.rules.history import Checks, History, Json
@@ -32,53 +32,59 @@ def check_publications(history: History) -> Checks:
 
 
 def check_single_publication(history: History) -> Checks:
-    """A published retrain has exactly one published round, and any other has none unless it was overridden."""
-    publications = [entry for entry in history.entries.values() if entry["is_published"]]
-    counts = Counter(entry["retrain_id"] for entry in publications if entry["source_version"] is None)
+    """A published retrain has one published round, and any other has none unless it was overridden.
+
+    Only a follow-up adds one. It is a further attempt of a retrain whose last published model has missing shards.
+    """
+    published_models: dict[str, list[Json]] = defaultdict(list)
+    for version, entry in sorted(history.entries.items()):
+        if entry["is_published"] and entry["source_version"] is None:
+            published_models[entry["retrain_id"]].append(history.models[version])
+    start_counts = Counter(summary["retrain_id"] for summary in history.rounds.values() if summary["round_number"] == 1)
     for retrain_id, status in history.retrains.items():
         is_overridden = history.select("POST", f"/v1/retrains/{retrain_id}/override", (200, 503, None))
-        expected_count = int(status["state"] == "published" and not is_overridden)
-        yield (
-            counts[retrain_id] == expected_count,
-            f"{retrain_id} is {status['state']}, published {counts[retrain_id]}x",
-        )
+        models = published_models[retrain_id]
+        if status["state"] == "published" and not is_overridden:
+            holds, replaced_models = bool(models) and models[-1]["version"] == status["version"], models[:-1]
+        else:
+            holds, replaced_models = not models or status.get("follow_up_id") == retrain_id, models
+        holds &= all(model["missing_shards"] for model in replaced_models) and len(models) <= start_counts[retrain_id]
+        yield holds, f"{retrain_id} is {status['state']}, published {len(models)}x"
 
 
 def check_outcomes(history: History) -> Checks:
-    """An accepted retrain is never forgotten, and a published one stays published as the same version."""
+    """An accepted retrain is never forgotten, and a published one stays published as the same version.
+
+    If that version has missing shards, the status may instead be that of a follow-up.
+    """
     accepted_at: dict[str, float] = {}
     for exchange in history.submissions:
         accepted_at.setdefault(exchange.answer["id"], exchange.end)
     for exchange in history.select("GET", r"/v1/retrains/\w+", (404,)):
         yield exchange.start < accepted_at.get(exchange.path.rpartition("/")[2], float("inf")), exchange
-    outcomes: dict[str, tuple[float, int]] = {}
-    for exchange, status in history.statuses:
-        if status["id"] in outcomes and outcomes[status["id"]][0] < exchange.start:
-            yield (status["state"], status["version"]) == ("published", outcomes[status["id"]][1]), exchange
-        elif status["state"] == "published":
-            outcomes.setdefault(status["id"], (exchange.end, status["version"]))
+    for retrain_id, statuses in history.statuses_by_id.items():
+        publications = [(exchange, status) for exchange, status in statuses if status["state"] == "published"]
+        timeline = VersionTimeline((exchange.end, status["version"]) for exchange, status in publications)
+        attempts = {status["version"]: status["attempt"] for _, status in reversed(publications)}
+        for exchange, status in statuses:
+            if not (version := timeline.get_version_before(exchange.start)):
+                continue
+            if status["state"] == "published":
+                is_unchanged, is_follow_up = status["version"] == version, status["version"] > version
+            else:
+                is_unchanged = False
+                is_follow_up = status.get("follow_up_id") == retrain_id and status["attempt"] > attempts[version]
+            yield is_unchanged or (is_follow_up and bool(history.models[version]["missing_shards"])), exchange
 
 
 def check_idempotency(history: History) -> Checks:
-    """Equal requests on unchanged files name one retrain, and different requests name different ones.
-
-    The follow-up of a model with missing shards counts as that model's retrain.
-    """
-    partial_ids = {model["retrain_id"] for model in history.list_converged_models() if model["missing_shards"]}
-    original_ids = {
-        status.get("follow_up_id"): status["id"] for _, status in history.statuses if status["id"] in partial_ids
-    }
-    final_ids = {exchange.path.rpartition("/")[2]: status["id"] for exchange, status in history.statuses}
+    """Equal requests name one retrain, and different requests name different ones."""
     ids: dict[str, str] = {}
     requests: dict[str, str] = {}
     for exchange in history.submissions:
         request, retrain_id = json.dumps(exchange.body, sort_keys=True), exchange.answer["id"]
-        retrain_id = final_ids.get(retrain_id, retrain_id)
-        for _ in original_ids:
-            retrain_id = original_ids.get(retrain_id, retrain_id)
         yield requests.setdefault(retrain_id, request) == request, exchange
-        if not history.record.unusable_shards[exchange.body["snapshot"]]:
-            yield ids.setdefault(request, retrain_id) == retrain_id, exchange
+        yield ids.setdefault(request, retrain_id) == retrain_id, exchange
 
 
 def has_outage(history: History, window: ScheduleWindow, start: float) -> bool:
@@ -113,15 +119,10 @@ def check_schedule(history: History) -> Checks:
             if len(statuses) == 0 and has_outage(history, window, due_time):
                 allowed_counts.add(0)
             yield len(statuses) in allowed_counts, f"{name} fired {len(statuses)} times, expected {allowed_counts}"
-            # A late snapshot's retrain is submitted again under its final id, when the files are found.
-            start = window.late_snapshots.get(name, due_time)
-            while name in window.late_snapshots and start < window.end and has_outage(history, window, start):
-                start += window.interval_seconds
-            latest_submission = start + window.interval_seconds
             for status in statuses:
                 outcome = "rejected" if history.record.snapshots[name].label_defect else "published"
                 is_paused = is_ended_by_pause(history, window, status)
                 has_outcome = status["state"] == outcome or "supersed" in status["reason"] or is_paused
-                is_on_time = due_time <= status["submitted_at"] < latest_submission
+                is_on_time = due_time <= status["submitted_at"] < next_due_time
                 message = f"{name}, due at {due_time}, was submitted at {status['submitted_at']}: {status['reason']}"
                 yield has_outcome and is_on_time, message

@@ -40,7 +40,10 @@ def check_round_numbers(history: History) -> Checks:
     for previous, summary in itertools.pairwise(summaries):
         is_same_retrain = previous["retrain_id"] == summary["retrain_id"]
         allowed_numbers = {previous["round_number"] + 1 if is_same_retrain else 1}
-        if history.retrains[summary["retrain_id"]]["attempt"] > 1:
+        previous_model = history.models[previous["version"]]
+        # A superseded follow-up is discarded, so `attempt` need not count it.
+        may_be_follow_up = previous_model["converged"] and previous_model["missing_shards"]
+        if history.retrains[summary["retrain_id"]]["attempt"] > 1 or may_be_follow_up:
             allowed_numbers.add(1)
         model = history.models[summary["version"]]
         holds = summary["round_number"] in allowed_numbers and summary["epoch"] >= previous["epoch"]
@@ -59,8 +62,9 @@ def check_absent_shards(history: History) -> Checks:
     for version, summary in history.rounds.items():
         # A request may be sent while the previous round is being saved, but not before.
         earlier_commit = history.entries.get(version - 2, {}).get("committed_at", 0)
-        earliest_request = max(earlier_commit, history.retrains[summary["retrain_id"]]["submitted_at"])
         commit = history.entries.get(version, {}).get("committed_at", math.inf)
+        submission_times = (status["submitted_at"] for _, status in history.statuses_by_id[summary["retrain_id"]])
+        earliest_request = max([earlier_commit, *(time for time in submission_times if time < commit)])
         stopped = [fault.target for fault in faults if fault.start < earliest_request and commit < fault.end]
         for shard in set(stopped):
             if stopped.count(shard) == record.copy_count:

@@ -73,13 +73,13 @@ def run_api(session: Session) -> None:
         run_command(session.record, "model", "get", *location).expect("exit_statuses", 0, version=first["version"])
         run_command(session.record, "status", "--json", *location).expect("exit_statuses", 0, is_ready=True)
 
-        # A retrain that is submitted before its snapshot exists keeps its first id as an alias.
+        # A retrain that is submitted before its snapshot exists keeps its id.
         late_request = describe_hour(1).build_request()
-        alias = operator.submit_retrain(late_request)
-        operator.send("GET", f"/v1/retrains/{alias}").expect("queue_rules", state="pending")
+        late_id = operator.submit_retrain(late_request)
+        operator.send("GET", f"/v1/retrains/{late_id}").expect("queue_rules", state="pending")
         session.injector.inject_replica_faults("kill")
         session.write_snapshot(describe_hour(1))
-        resolved = operator.wait_for_state(alias).expect("queue_rules", state="published").answer
+        resolved = operator.wait_for_state(late_id).expect("queue_rules", id=late_id, state="published").answer
 
         # The store keeps 100 finished retrains. An older one must keep its id and state, and not be published again.
         corrupt_hour = session.write_snapshot(describe_hour(2, label_defect="clicks_missing"))

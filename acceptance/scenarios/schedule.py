@@ -18,9 +18,7 @@ ROW_COUNTS = compute_zipf_row_counts(6, 8000)
 FAULTS = ["kill", "pause", "damage_disk", "kill_etcd", "restart_all", "pause_majority"]
 
 
-def write_hours(
-    session: Session, due_times: dict[str, float], late_snapshots: dict[str, float], stop_event: threading.Event
-) -> None:
+def write_hours(session: Session, due_times: dict[str, float], stop_event: threading.Event) -> None:
     """Write each due time's snapshot. Every third is a second late, and every fifth has lost most of its clicks."""
     first_due_time = (math.floor(read_clock() / INTERVAL_SECONDS) + 1) * INTERVAL_SECONDS
     for hour in itertools.count(1):
@@ -31,12 +29,10 @@ def write_hours(
         defect = "clicks_missing" if hour % 5 == 0 else None
         session.write_snapshot(Snapshot(name, session.seed, hour, ROW_COUNTS, label_defect=defect))
         due_times[name] = due_time
-        if read_clock() > due_time:
-            late_snapshots[name] = read_clock()
 
 
 def run_pattern_mode(session: Session) -> None:
-    operator, due_times, late_snapshots = session.operator, {}, {}
+    operator, due_times = session.operator, {}
     settings = {"enabled": True, "interval_seconds": INTERVAL_SECONDS, "snapshot_pattern": PATTERN}
 
     def run_window(is_enabled: bool, kinds: list[str]) -> None:
@@ -45,11 +41,11 @@ def run_pattern_mode(session: Session) -> None:
             time.sleep(operator.rng.uniform(2, 2.5) * INTERVAL_SECONDS)
             session.injector.inject_replica_faults(kind)
         time.sleep(2.5 * INTERVAL_SECONDS)
-        window = ScheduleWindow(is_enabled, INTERVAL_SECONDS, start, read_clock(), due_times, late_snapshots)
+        window = ScheduleWindow(is_enabled, INTERVAL_SECONDS, start, read_clock(), due_times)
         session.record.schedule_windows.append(window)
         operator.send("GET", "/v1/retrains", limit=100)
 
-    with run_in_background(partial(write_hours, session, due_times, late_snapshots)):
+    with run_in_background(partial(write_hours, session, due_times)):
         wait_until(lambda: any(due_time <= read_clock() for due_time in list(due_times.values())), 30)
         operator.send("PUT", "/v1/schedule", settings).expect("documented_api")
         for _ in range(session.cycle_count):
@@ -59,7 +55,7 @@ def run_pattern_mode(session: Session) -> None:
 
 
 def run_newest_snapshot_mode(session: Session) -> None:
-    """Without a pattern, the schedule takes the newest complete snapshot of the previous one's form of name."""
+    """Without a pattern, the schedule takes the newest complete snapshot of the series that is in service."""
     operator = session.operator
     snapshots = [Snapshot(f"next-{hour}", session.seed, hour, ROW_COUNTS) for hour in (1, 2, 3)]
     for snapshot in snapshots:
@@ -68,10 +64,11 @@ def run_newest_snapshot_mode(session: Session) -> None:
     marker_path = session.data_directory / "next-3" / "_SUCCESS"
     marker_path.unlink()
     operator.send("DELETE", "/v1/schedule").expect("documented_api")
-    # One firing with a pattern changes the form of name that the schedule follows.
+    # Nothing orders the new series against the previous one, so its first snapshot needs `allow_older`.
+    created = operator.send_with_revision("POST", "/v1/retrains", snapshots[0].build_request(allow_older=True))
+    retrain_id = created.expect("documented_api").answer.get("id")
+    operator.wait_for_state(retrain_id).expect("valid_hours_published", state="published")
     settings = {"enabled": True, "interval_seconds": 1}
-    operator.send("PUT", "/v1/schedule", settings | {"snapshot_pattern": "next-1"}).expect("documented_api")
-    wait_until(lambda: operator.send("GET", "/v1/schedule").answer["last_snapshot"] == "next-1", 60)
     operator.send("PUT", "/v1/schedule", settings).expect("documented_api")
     for name in ("next-2", "next-3"):
         wait_until(lambda name=name: operator.send("GET", "/v1/models/published").answer["snapshot"] == name, 60)
@@ -83,6 +80,7 @@ def run_newest_snapshot_mode(session: Session) -> None:
 def run_schedule(session: Session) -> None:
     first_hour = session.write_snapshot(Snapshot("0", session.seed, 0, ROW_COUNTS))
     with session.run_cluster("--replicas=3", "--relays=1", "--tls"):
-        session.operator.run_retrain(first_hour.build_request()).expect("valid_hours_published", state="published")
+        request = first_hour.build_request(logical_time=0)
+        session.operator.run_retrain(request).expect("valid_hours_published", state="published")
         run_pattern_mode(session)
         run_newest_snapshot_mode(session)

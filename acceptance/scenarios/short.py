@@ -18,8 +18,12 @@ def run_short(session: Session) -> None:
         snapshot = Snapshot(f"hour-{hour}", session.seed, hour, ROW_COUNTS, mean_weights=(1.0, 2.0, 0.5, 1.0))
         return session.write_snapshot(replace(snapshot, **changes))
 
+    def build_request(snapshot: Snapshot, **settings: object) -> dict[str, object]:
+        """`logical_time` orders the snapshots as they were written, and before the schedule's due times."""
+        return snapshot.build_request(logical_time=list(session.record.snapshots).index(snapshot.name), **settings)
+
     def publish_hour(snapshot: Snapshot, **settings: object) -> int:
-        status = session.operator.run_retrain(snapshot.build_request(**settings))
+        status = session.operator.run_retrain(build_request(snapshot, **settings))
         return status.expect("valid_hours_published", state="published").answer.get("version", 0)
 
     first_hour = write_hour(0)
@@ -31,7 +35,7 @@ def run_short(session: Session) -> None:
 
         repeated_hour = write_hour(0, name="hour-1")
         session.record.repeated_snapshots.append((first_hour.name, repeated_hour.name))
-        operator.submit_retrain(repeated_hour.build_request(**cold_settings))
+        operator.submit_retrain(build_request(repeated_hour, **cold_settings))
         leader = injector.find_leader()
         with injector.kill_nodes([leader], {leader.name: "empty_disk"}):
             publish_hour(repeated_hour, **cold_settings)
@@ -39,14 +43,16 @@ def run_short(session: Session) -> None:
         operator.wait_for_workers()
 
         with injector.pause_nodes(session.cluster.list_nodes("worker")[-1:]):
-            partial = operator.run_retrain(partial_request := write_hour(2).build_request())
+            partial = operator.run_retrain(partial_request := build_request(write_hour(2)))
         partial.expect("valid_hours_published", state="published")
         operator.wait_for_follow_up(partial.answer.get("id", "")).expect("valid_hours_published", state="published")
         operator.submit_retrain(partial_request)
         publish_hour(write_hour(3), standard_errors=True)
-        request = write_hour(3, name="hour-3b").build_request(curvature="determinantal", max_rounds=3, warm_start=False)
+        request = build_request(
+            write_hour(3, name="hour-3b"), curvature="determinantal", max_rounds=3, warm_start=False
+        )
         operator.run_retrain(request).expect("unconverged_not_published", state="failed")
-        corrupt_request = write_hour(4, label_defect="clicks_missing").build_request()
+        corrupt_request = build_request(write_hour(4, label_defect="clicks_missing"))
         operator.run_retrain(corrupt_request).expect("gate_rejects", state="rejected")
         operator.send_with_revision("POST", "/v1/models/revert", {"version": first_version}).expect(
             "override_and_revert"
