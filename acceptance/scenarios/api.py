@@ -94,6 +94,8 @@ def run_api(session: Session) -> None:
             if hour % 25 == 0:
                 session.injector.inject_replica_faults("kill")
             operator.wait_for_state(retrain_id).expect("valid_hours_published", state="published")
-        operator.run_retrain(first_hour.build_request()).expect("queue_rules", id=first["id"], version=first["version"])
-        operator.run_retrain(late_request).expect("queue_rules", id=resolved["id"], version=resolved["version"])
+        for request, status in [(first_hour.build_request(), first), (late_request, resolved)]:
+            operator.send("POST", "/v1/retrains", request).expect("queue_rules", 409, substrings=["is older"])
+            expired = operator.send("GET", f"/v1/retrains/{status['id']}")
+            expired.expect("queue_rules", id=status["id"], state="published", version=status["version"])
         operator.send("POST", override_path).expect("override_and_revert", version=override_version)
