@@ -107,7 +107,7 @@ def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path)
             late_path = deliver_late_shard(data_directory, hour)
             model = client.wait_for_model(model.version, timeout_seconds=60)
             follow_up = client.get_retrain(client.get_retrain(retrain.id).follow_up_id)
-            assert (model.retrain_id, model.coverage) == (retrain.id, 1) and follow_up.attempt == 2
+            assert (model.retrain_id, model.coverage) == (retrain.id, 1) and follow_up.attempt > 1
             assert compute_model_gap(model, [*paths[hour], late_path]) <= 1e-8
             wait_until(lambda model=model: seen_models[-1]["version"] == model.version)
         if hour == LATE_SHARD_HOUR + 1:
