@@ -35,3 +35,4 @@ The older hours of a window of release 0.2.0 are no longer exempt from the click
 | `test_a_revert_to_a_later_version_does_not_use_the_volume_of_the_earlier_one` | `test_revert_to_a_later_expired_version_does_not_use_the_volume_of_the_earlier_one` |
 | `test_the_baseline_is_lost_if_two_changes_of_units_are_reverted` | `test_a_revert_undoes_two_changes_of_units` |
 | `test_the_hours_of_the_last_window_stay_unless_they_were_rewritten` | `test_the_hours_of_the_last_window_are_judged_again` |
+| `test_the_verdicts_of_100_models_stay_small_and_each_keeps_its_newest` | `test_each_of_100_models_stores_only_its_newest_verdicts`. The limit is now for each model, so the total size is not asserted. |

@@ -106,17 +106,18 @@ def test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others
     run_retrain(cluster.client, "hour-1", features=["a_copy", "b", "prior"])
 
 
-def test_repeated_request_with_a_shorter_window_keeps_a_revert_until_a_file_changes(cluster, write_hour, tmp_path):
+def test_repeated_request_with_a_shorter_window_keeps_a_revert_without_allow_older(cluster, write_hour, tmp_path):
     client = cluster.client
     older, newer = (run_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))
     assert send_write(cluster, f"models/revert?revision={read_revision(cluster)}", {"version": older.version})[0] == 200
     shutil.rmtree(tmp_path / "data/hour-0")
-    with pytest.raises(DetnewtonError, match=f"{newer.id}.*lost snapshot 'hour-0'.*--allow-older"):
+    assert run_retrain(client, "hour-2", window=3).version == newer.version
+    write_hour(1, seed=1)
+    with pytest.raises(DetnewtonError, match="--allow-older"):
         client.submit_retrain("hour-2", window=3)
     assert client.get_model().snapshot == "hour-1"
-
-    write_hour(1, seed=1)
-    assert run_retrain(client, "hour-2", window=3).id != newer.id
+    corrected = run_retrain(client, "hour-2", window=3, allow_older=True)
+    assert corrected.id == newer.id and corrected.version > newer.version
 
 
 def test_hours_that_lacked_a_withdrawn_feature_return_to_the_window(cluster, write_hour):

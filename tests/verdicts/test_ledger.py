@@ -1,18 +1,21 @@
-import numpy as np
+from detnewton.control import draft
+from detnewton.control.documents import StateDecoder, encode_changes
+from detnewton.control.state import ClusterState
+from detnewton.verdicts.ledger import Verdict
+from tests.control.world import CONFIG
 
-from detnewton.nodes.coordinator.records import ControlState, ModelRecord, decode_stored, encode_stored
-from detnewton.nodes.coordinator.verdicts import add_verdicts
-from detnewton.verdicts.ledger import MAX_VERDICT_COUNT, Verdict
 
-
-def test_the_verdicts_of_100_models_stay_small_and_each_keeps_its_newest():
-    control = ControlState(models={f"model-{index}": ModelRecord() for index in range(100)})
-    generator = np.random.default_rng(0)
-    for name in control.models:
-        verdicts = {f"hour-{n}": Verdict(generator.bytes(8).hex(), generator.bytes(1000).hex()) for n in range(100)}
-        add_verdicts(control, name, verdicts)
-    stored = encode_stored(control)
-    ledgers = [model.verdicts for model in decode_stored(stored, ControlState).models.values()]
-    assert len(stored) < 300_000
-    assert sum(map(len, ledgers)) == MAX_VERDICT_COUNT
-    assert all("hour-99" in ledger for ledger in ledgers)
+def test_each_of_100_models_stores_only_its_newest_verdicts(monkeypatch):
+    monkeypatch.setattr(draft, "MAX_SNAPSHOT_COUNT", 3)
+    state_draft = draft.StateDraft(ClusterState(), CONFIG, 0.0)
+    names = ["default", *(f"model-{index}" for index in range(99))]
+    for name in names:
+        for hour in range(10):
+            state_draft.update_snapshot(name, f"hour-{hour}", verdict=Verdict(f"key-{hour}", "clicks are missing"))
+    stored = StateDecoder().decode_state(encode_changes(None, state_draft.state))
+    for name in names:
+        assert {record.verdict.key for record in stored.get_model(name).snapshots.values()} == {
+            "key-7",
+            "key-8",
+            "key-9",
+        }

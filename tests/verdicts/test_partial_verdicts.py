@@ -3,12 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from detnewton.control.commands import CommitRound
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.verdicts.ledger import UnfitSnapshotsError
-from tests.coordinator.test_queue import build_input
+from tests.control.world import ROUND, World
 from tests.retrain.datasets import generate_rows
 from tests.retrain.faults import LoadFailures
 from tests.retrain.simulation import Simulation, WorkerSpec, split_rows
@@ -38,9 +37,12 @@ def test_rejection_is_stored_only_if_no_shard_was_missing(is_partial):
     simulation, faults = start_simulation(is_partial)
     outcome = simulation.run_retrain(generate_files(1, True), workers=WORKERS, faults=faults).outcome
     assert outcome.state is RetrainState.REJECTED
-    queue = RetrainQueue(ControlState(), {})
-    queue.finish(queue.submit(replace(build_input("hour-1"), snapshot_key="key"), 0.0, 0), outcome, 1.0)
-    assert bool(queue.control.models["default"].verdicts) != is_partial
+    world = World()
+    retrain_id, coverage = world.submit("hour-1"), 0.95 if is_partial else 1.0
+    world.apply(
+        CommitRound(retrain_id, world.get_attempt(retrain_id).number, replace(ROUND, version=1), outcome, coverage)
+    )
+    assert bool(world.state.get_model("default").snapshots["hour-1"].verdict) != is_partial
 
 
 @pytest.mark.parametrize("is_partial", [False, True])

@@ -3,8 +3,6 @@
 Losing one is safe: a snapshot enters a model only after a `Review` has accepted it, so it would be judged again.
 """
 
-from collections.abc import Iterable, Mapping
-
 import msgspec
 
 from detnewton.errors import DetnewtonError
@@ -13,8 +11,6 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import FailedCheck
 from detnewton.formats.settings import TrainingSettings
 
-MAX_VERDICT_COUNT = 1200
-"""Of all models together. It exceeds the largest window."""
 MAX_CAUSE_LENGTH = 300
 
 
@@ -68,16 +64,3 @@ def has_content_key(catalog: Catalog) -> bool:
 
 def compute_settings_digest(settings: TrainingSettings) -> str:
     return compute_digest(encode_value(settings))[:16]
-
-
-def store_verdicts(
-    ledger: dict[str, Verdict], verdicts: Mapping[str, Verdict], all_ledgers: Iterable[dict[str, Verdict]]
-) -> None:
-    """Add `verdicts` to one model's `ledger`. Beyond the limit, the model that has the most loses its oldest."""
-    for snapshot, verdict in verdicts.items():
-        ledger.pop(snapshot, None)
-        ledger[snapshot] = verdict
-    ledgers = list(all_ledgers)
-    for _ in range(sum(map(len, ledgers)) - MAX_VERDICT_COUNT):
-        largest = max(ledgers, key=len)
-        del largest[next(iter(largest))]
