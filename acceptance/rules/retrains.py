@@ -4,7 +4,7 @@ import json
 from collections import Counter, defaultdict
 
 from acceptance.record import ScheduleWindow
-from acceptance.rules.history import Checks, History, Json
+from acceptance.rules.history import Checks, History, Json, VersionTimeline
 
 
 def is_requested_copy(history: History, entry: Json) -> bool:
