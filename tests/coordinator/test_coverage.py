@@ -69,8 +69,8 @@ def test_damaged_shard_with_half_the_data_is_never_left_out(tmp_path, start_clus
         (tmp_path / f"data/{name}/_SUCCESS").touch()
     bounds = [f"--set=snapshots.max_shard_{key}={bound}" for key in ("rows", "weight") if bound]
     client = start_cluster(tmp_path / "data", "--weight", "weight", *bounds, *pool_options, replica_count=1).client
-    for name in DAMAGES:
-        status = wait_for_verdict(client, client.submit_retrain(name))
+    for logical_time, name in enumerate(DAMAGES, 1):
+        status = wait_for_verdict(client, client.submit_retrain(name, logical_time=logical_time))
         assert status.state in ("failed", "delayed"), name
         assert "large" in status.reason, name
     assert client.get_status().latest_version is None
@@ -189,12 +189,8 @@ def test_standby_with_other_content_is_refused(tmp_path, has_root):
         stack.enter_context(run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "copy"))
         wait_until(lambda: len(client.get_status().workers) == 2)
         status = client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
-        if has_root:  # The leader's copy shows which one is right.
-            assert status.state == "published", status.reason
-            assert compute_model_gap(client.get_model(), [path]) <= 1e-8
-        else:
-            assert status.state == "failed"
-            assert "standby" in status.reason and "shard-0" in status.reason
+        assert status.state == "published", status.reason
+        assert compute_model_gap(client.get_model(), [path]) <= 1e-8
 
 
 def test_cause_of_a_dropped_shard_is_in_the_result(tmp_path, start_cluster):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, TrainingRequest
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
-from detnewton.formats.snapshot_pattern import parse_logical_time
+from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.verdicts.ledger import Verdict, has_content_key
 
 
@@ -31,25 +31,47 @@ def find_failures(model: ModelRecord, settings: TrainingSettings, catalogs: Iter
     return {name: verdict for name, verdict in verdicts.items() if verdict and verdict.is_failure}
 
 
-def find_rate_conflicts(state: ClusterState, request: TrainingRequest, names: Iterable[str]) -> dict[str, str]:
-    """Return the cause for each of the older snapshots `names` that may have another `negative_sampling_rate`.
+def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Mapping[str, int]) -> dict[str, str]:
+    """Return the cause for each older snapshot in `times` that may have another `negative_sampling_rate`.
 
     The files do not reveal their rate. One for which none was stated may have that of either neighbour.
     """
     rate, rates, causes = request.settings.negative_sampling_rate, _collect_rates(state, request), {}
     if set(rates.values()) == {rate}:
         return {}
-    times = ((parse_logical_time(request.pattern, name), name) for name in rates if request.pattern)
-    stated = sorted((time, name) for time, name in times if time is not None)
-    for name in names:
-        neighbors = [name]
-        if name not in rates:
-            index = bisect_left(stated, (parse_logical_time(request.pattern, name) or 0, name))
-            neighbors = [other for _, other in stated[max(0, index - 1) : index + 1]]
+    for name, neighbors in _find_neighbors(state, request, rates, times).items():
         if other := next((other for other in neighbors if rates[other] != rate), None):
             subject = "it has" if other == name else f"its rate is unknown, and {other!r} has"
             causes[name] = f"{subject} negative_sampling_rate = {rates[other]}, whereas this retrain has {rate}"
     return causes
+
+
+def _find_neighbors(
+    state: ClusterState, request: TrainingRequest, rates: Mapping[str, float], times: Mapping[str, int]
+) -> dict[str, list[str]]:
+    """Return for each snapshot in `times` its own name if `rates` has it, else the adjacent names in `rates`."""
+    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in rates)
+    stated, neighbors = sorted((time, name) for time, name in stated_times if time is not None), {}
+    for name, time in times.items():
+        index = bisect_left(stated, (time, name))
+        neighbors[name] = [name] if name in rates else [other for _, other in stated[max(0, index - 1) : index + 1]]
+    return neighbors
+
+
+def _interrupts_rate(
+    state: ClusterState, request: TrainingRequest, rates: Mapping[str, float], names: Iterable[str]
+) -> bool:
+    """Return whether one of `names` lies between two snapshots that have the same rate, other than 1."""
+    times = {name: time for name in names if (time := _find_series_time(state, request, name)) is not None}
+    pairs = _find_neighbors(state, request, rates, times).values()
+    return any(len(pair) == 2 and rates[pair[0]] == rates[pair[1]] != 1 for pair in pairs)
+
+
+def _find_series_time(state: ClusterState, request: TrainingRequest, name: str) -> int | None:
+    if not (matches_pattern(request.pattern, name) and is_wrapping(request.pattern)):
+        return parse_logical_time(request.pattern, name)
+    record = request.snapshot if name == request.snapshot.name else state.get_model(request.model).snapshots.get(name)
+    return record.time.value if record and record.time else None
 
 
 def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
@@ -66,6 +88,7 @@ def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, f
         is_set = any(item.rate != 1 for item in stated.values())
         has_same_columns = all(item.columns == own.columns for item in stated.values())
         is_comparable = (is_set or model_name == DEFAULT_MODEL) if has_same_columns else (is_set and own.rate != 1)
+        is_comparable = is_comparable and (is_set or not _interrupts_rate(state, request, rates, stated))
         if is_comparable and all(rates.get(name, item.rate) == item.rate for name, item in stated.items()):
             rates |= {name: item.rate for name, item in stated.items()}
     return rates

@@ -12,6 +12,7 @@ from detnewton.control.commands import PreloadSnapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.data.listing import has_marker
+from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.snapshot_watch import observe_listing
@@ -77,8 +78,10 @@ class ScheduleRunner:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
                     logger.info("scheduled retrain submitted", extra=fields)
             upcoming = next_snapshot or self._discovery
-            if upcoming and name == DEFAULT_MODEL and next_due_time - now <= settings.preload_seconds:
+            if upcoming and self._is_preload_due(settings, now):
                 await self._preload_snapshot(settings, upcoming.name)
+            if next_snapshot is None:
+                await self._check_hidden_snapshots(settings)
             self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
             raise
@@ -87,11 +90,17 @@ class ScheduleRunner:
                 logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
             self._problems[name] = problem
 
+    def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
+        remaining_seconds = compute_due_time(settings, now, 1) - now
+        return self._model_name == DEFAULT_MODEL and remaining_seconds <= settings.preload_seconds
+
     async def _discover_snapshot(self, settings: ScheduleSettings, now: float) -> None:
         state = self._term.state
         is_due = schedule.find_unfired_time(state, settings, self._model_name, now) is not None
         is_recent = 0 <= now - self._search_time < settings.interval_seconds / IDLE_SEARCH_COUNT
-        if not self._term.config.snapshots.has_root or (is_recent and not is_due):
+        if not self._term.config.snapshots.has_root or (
+            is_recent and not is_due and not self._is_preload_due(settings, now)
+        ):
             return
         pattern, self._search_time = schedule.get_followed_pattern(state, settings, self._model_name), now
 
@@ -106,6 +115,21 @@ class ScheduleRunner:
         found = await self._search_timeout.run_call(search_root, settings.interval_seconds)
         if not (found and self._discovery and found[:2] == self._discovery[:2]):
             self._discovery = found
+
+    async def _check_hidden_snapshots(self, settings: ScheduleSettings) -> None:
+        state, newest = self._term.state, self._discovery
+        if newest is None or not schedule.is_blocking_snapshot(state, self._model_name, newest):
+            return
+        model = state.get_model(self._model_name)
+        assert model.publication and model.publication.snapshot.time
+        above = model.publication.snapshot.time.value
+        search = partial(find_newest_snapshot, self._location, settings.marker, newest.pattern, above, model.snapshots)
+        if hidden := await self._search_timeout.run_call(search, settings.interval_seconds):
+            raise DetnewtonError(
+                f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
+                f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
+                "`detnewton model reset-watermark`"
+            )
 
     async def _preload_snapshot(self, settings: ScheduleSettings, snapshot: str) -> None:
         state = self._term.state

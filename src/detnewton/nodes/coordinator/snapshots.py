@@ -22,7 +22,7 @@ from detnewton.data.listing import (
     list_snapshot_files,
 )
 from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
-from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.names import SUCCESS_MARKER, parse_file_name
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
@@ -51,8 +51,6 @@ class FileListing:
     entries: Sequence[FileEntry] = ()
     identities: bytes = encode_array([])
     """The encoded path, size and version of each file."""
-    legacy_identities: bytes = identities
-    """With the modification time as the version, as in format version 2."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
     end_time_ns: int = 0
@@ -66,18 +64,9 @@ class Snapshot:
     """Unlike the catalog, it includes the files of shards that may be incomplete."""
     identity: bytes
     """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
-    legacy_identity: bytes
     is_marked: bool
     manifest_digest: str
     """Of the sent manifest, or of the content of the stored ones."""
-
-
-def remove_manifest(snapshot: Snapshot) -> bytes:
-    """Return `snapshot.identity` as it is without a stored manifest, unless only that describes some shard."""
-    if not (snapshot.files.entries and all(shard.files for shard in snapshot.catalog.shards)):
-        return snapshot.identity
-    prefix, file_identities, _ = snapshot.identity.partition(snapshot.files.identities)
-    return prefix + file_identities + encode_array([])
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -118,7 +107,12 @@ class SnapshotInspector:
         self._pattern = pattern
 
     def inspect_snapshot(
-        self, name: str, sent_manifest: Sequence[ManifestEntry] = (), *, requires_listing: bool = False
+        self,
+        name: str,
+        sent_manifest: Sequence[ManifestEntry] = (),
+        *,
+        requires_listing: bool = False,
+        is_newest: bool = True,
     ) -> Snapshot:
         """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
         config = self._config
@@ -158,7 +152,7 @@ class SnapshotInspector:
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
         if not is_marked:
             entries = self._select_complete_files(
-                name, files, manifest if has_whole_manifest else (), bool(sent_manifest)
+                name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
             )
         shards = self._build_expectations(entries, manifest, not sent_manifest)
         if config.trust_listing:
@@ -193,14 +187,14 @@ class SnapshotInspector:
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
-            identities = legacy_identities = encode_array(
-                (entry.path, entry.byte_count, file.modification_time_ns) for entry, file in files.items()
+            is_local = all(file.is_local for file in files.values())
+            identities = encode_array(
+                (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
+                for entry, file in files.items()
             )
-            if not all(file.is_local for file in files.values()):
-                identities = encode_array((entry.path, entry.byte_count, entry.version) for entry in files)
             times_ns = [file.modification_time_ns or 0 for file in files.values()]
             start_time_ns, end_time_ns = min(times_ns, default=math.inf), max(times_ns, default=0)
-            self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns, end_time_ns)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, end_time_ns)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -211,7 +205,7 @@ class SnapshotInspector:
         return {prefix: file for prefix, uri in uris.items() if (file := read_manifest_file(uri)) is not None}
 
     def _select_complete_files(
-        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool
+        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool, is_newest: bool
     ) -> Sequence[FileEntry]:
         """Return the files of the shards that are evidently complete in a snapshot without a marker.
 
@@ -223,7 +217,12 @@ class SnapshotInspector:
                 raise IncompleteSnapshotError(_describe_staging(name, staging_path))
             if not manifest:
                 _check_numbered_files(name, files.entries)
-            self._compare_with_predecessors(name, files, manifest)
+            has_predecessor = self._compare_with_predecessors(name, files, manifest)
+            if is_newest and not (has_predecessor or manifest or config.trust_first_snapshot):
+                raise IncompleteSnapshotError(
+                    f"{problem}, and no earlier snapshot shows how many files to expect; write it after the last file, "
+                    "or set snapshots.trust_first_snapshot"
+                )
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
         if not expected_shards or not (files.entries or manifest):
@@ -246,13 +245,15 @@ class SnapshotInspector:
             )
         return [entry for entry in files.entries if entry.shard not in directory_shards]
 
-    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> None:
-        """Raise `IncompleteSnapshotError` if a shard has fewer files than in an earlier snapshot."""
+    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> bool:
+        """Return whether any has files. Raise `IncompleteSnapshotError` if a shard has fewer files than in one."""
+        has_predecessor = False
         file_counts = Counter(entry.shard for entry in files.entries)
         awaited_shards = {entry.shard for entry in manifest} - file_counts.keys()
         expected_counts: Counter[str] = Counter()
         for predecessor in islice(self._iterate_predecessors(name, files), COMPARED_SNAPSHOT_COUNT):
             counts = Counter(entry.shard for entry in self._list_valid_files(predecessor).entries)
+            has_predecessor |= bool(counts)
             # If every snapshot has its own file names, only their number can be compared.
             if counts.total() > file_counts.total() or not counts.keys().isdisjoint(file_counts):
                 expected_counts |= counts
@@ -265,6 +266,7 @@ class SnapshotInspector:
                 f"snapshot {name!r} lacks files of {len(lacking)} of the {len(expected_counts)} shards that earlier "
                 f"snapshots have (first: {lacking[0]!r}); if it is complete, write its {SUCCESS_MARKER} file"
             )
+        return has_predecessor
 
     def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
         """Yield the older snapshots of the series, then the directories outside it that were written earlier."""
@@ -279,6 +281,12 @@ class SnapshotInspector:
             return self._list_files(name)
         except DetnewtonError:
             return FileListing()
+
+    def _is_marker_entry(self, entry: ManifestEntry) -> bool:
+        """`detnewton manifest` knows no marker, and takes one such as `done.txt` for a shard."""
+        shard = entry.shard.rpartition("/")[2]
+        paths = set(entry.get_fingerprints()) if isinstance(entry, StoredManifestEntry) else set()
+        return any(parse_file_name(marker)[0] == shard and paths <= {marker} for marker in self.location.markers)
 
     def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
         if not (isinstance(entry, StoredManifestEntry) and entry.files):
@@ -305,6 +313,7 @@ class SnapshotInspector:
                 file_fingerprints=self._get_file_fingerprints(entry),
             )
             for entry in manifest
+            if entry.shard in shard_files or not self._is_marker_entry(entry)
         }
         shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
         for shard, entries in shard_files.items():
@@ -387,9 +396,7 @@ def _build_snapshot(
 ) -> Snapshot:
     prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
     suffix = encode_array(stored_manifest)
-    identity = legacy_identity = b"".join([prefix, files.identities, suffix])
-    if files.legacy_identities is not files.identities:
-        legacy_identity = b"".join([prefix, files.legacy_identities, suffix])
+    identity = b"".join([prefix, files.identities, suffix])
     digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
     catalog = Catalog(
         snapshot=name,
@@ -398,4 +405,4 @@ def _build_snapshot(
         site_digests=compute_site_digests(files.entries),
         change_digests=compute_site_digests(files.entries, compute_change_digest),
     )
-    return Snapshot(catalog, files, identity, legacy_identity, is_marked, manifest_digest)
+    return Snapshot(catalog, files, identity, is_marked, manifest_digest)
