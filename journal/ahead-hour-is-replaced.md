@@ -10,3 +10,5 @@
 The case looks the same as a fresh hour after a request for yesterday's `hour-11`, where a refusal stalls the schedule.
 
 **Test.** `test_schedule_keeps_a_requested_later_hour` in `tests/coordinator/test_wrapping_names.py`, an expected failure.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

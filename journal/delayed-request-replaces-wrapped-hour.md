@@ -12,3 +12,5 @@ which is worse, so that fix was undone. An override of `hour-23` hides the rejec
 
 **Test.** `test_request_after_a_wraparound_supersedes_the_delayed_request` and
 `test_override_keeps_the_failure_of_the_hour_after_a_wraparound` in `tests/coordinator/test_wrapping_names.py`, both expected failures.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

@@ -11,3 +11,5 @@ the `hour-02` of `hour-%H`. The error names `--allow-older`, which publishes it,
 than a refusal. Modification times [cannot tell](corrected-older-hour-replaces-newer.md) a new counter from a corrected old hour.
 
 **Test.** `test_counter_that_skips_12_names_after_a_wrapping_schedule_is_accepted` in `tests/coordinator/test_wrapping_names.py` is an expected failure.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

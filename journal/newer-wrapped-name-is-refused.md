@@ -10,3 +10,5 @@
 which is worse, so that fix was undone.
 
 **Test.** `test_request_after_a_wraparound_is_newer_only_if_its_files_are` in `tests/coordinator/test_wrapping_names.py`, an expected failure.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

@@ -22,3 +22,5 @@ and [published an old hour](corrected-older-hour-replaces-newer.md).
 older. After an upgrade, the rule for requests applies from the next scheduled publication.
 
 **Open.** Yesterday's name [can still pass for today's](corrected-older-hour-replaces-newer.md).
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

@@ -15,3 +15,5 @@ Nor is one below a rejected name, or a rewritten one after an earlier misnamed s
 **Test.** `test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted` in `tests/coordinator/test_withdrawn_discovery.py`.
 
 **Cost.** One search of the root for each due time without a snapshot, while an older snapshot is in service. While it finds one, it is repeated at each poll.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

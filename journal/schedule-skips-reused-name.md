@@ -20,3 +20,5 @@ If the skipped name has a new marker, `status` asks for a request.
 `test_discovery_after_a_revert` has the expected failures.
 
 **Cost.** New files under a skipped name need a request. So does the next snapshot of a restarted series after an override, a promotion or an upgrade. If the log is unreadable, only `newest_snapshot` is skipped.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).

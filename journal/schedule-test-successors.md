@@ -87,3 +87,6 @@ A test that is not listed has kept its name. Those of `test_wrapping_names.py` a
 Three tests kept their names and changed a case. `another_model_does_not_admit_a_snapshot_inside_a_run_of_another_own_rate` states the own rate
 of the middle snapshot, since no record is compressed any more. `rate_of_a_reverted_snapshot_outlasts_a_restore` leaves backups of 0.3.0 to
 `tests/upgrade`. `healthy_schedule_beside_another_series_has_no_problem` declares its pattern if the root starts with two series.
+
+A standby with other files [no longer fails a retrain](shard-registrations.md). So `snapshot_enters_the_next_window_after_its_conflicting_copies_are_repaired`
+became `failed_snapshot_enters_the_next_window_after_a_repair_on_its_workers_disk`, whose failure the root does not show either.

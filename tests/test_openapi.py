@@ -63,5 +63,8 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     call_operation("promote_candidate", body={"version": candidate_version})
     call_operation("forget_workers", body={"site": "default"})
     call_operation("set_schedule", body={"interval_seconds": 1800})
+    call_operation("create_retrain", body={"snapshot": "hour-1", "model": "other"})
+    revision = json.loads(send_request(f"{cluster.urls[0]}/readyz", None)[2])["revision"]
+    call_operation("delete_model", query=f"model=other&revision={revision}")
     for name in ["get_published_model", *sorted(untested_operations)]:
         call_operation(name)

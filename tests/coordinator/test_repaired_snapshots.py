@@ -26,24 +26,20 @@ def write_hours(root, numbers=(1, 2)):
         (root / f"hour-{number}/_SUCCESS").touch()
 
 
-def test_snapshot_enters_the_next_window_after_its_conflicting_copies_are_repaired(tmp_path):
-    """The root has only the markers, so the workers' agreement is the authority."""
-    for name in ("primary", "standby"):
-        write_hours(tmp_path / name)
+def test_failed_snapshot_enters_the_next_window_after_a_repair_on_its_workers_disk(tmp_path):
+    """The root has only the markers, so the repair does not change the snapshot's key."""
+    write_hours(disk := tmp_path / "disk")
     create_files(tmp_path / "data", "hour-1/_SUCCESS", "hour-2/_SUCCESS")
-    write_file(path := tmp_path / "standby/hour-1/part/0.parquet", build_columns(seed=0))
-    workers = [["--name", "part", "--data-directory", tmp_path / "primary"]]
-    config = "--config", tmp_path / "deployment.toml"
+    columns = build_columns(seed=1)
+    write_file(path := disk / "hour-1/part/0.parquet", columns | {"label": columns["label"] + 2})
+    workers = [["--name", "part", "--data-directory", disk]]
     with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
-        assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
-        with run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "standby"):
-            wait_until(lambda: len(client.get_status().workers) == 2)
-            failed = run_retrain(client, "hour-1")
-            assert failed.state == "failed" and "have different" in failed.reason, failed.reason
-            write_file(path, build_columns(seed=1))
-            status = run_retrain(client, "hour-2")
-            assert status.state == "published", status.reason
-            assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
+        failed = run_retrain(client, "hour-1")
+        assert failed.state == "failed" and failed.is_input_error and "label" in failed.reason, failed.reason
+        write_file(path, columns)
+        status = run_retrain(client, "hour-2")
+        assert status.state == "published", status.reason
+        assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
 
 
 @pytest.mark.parametrize("is_repaired", [True, False])
