@@ -8,10 +8,9 @@ from detnewton.retrain import copies
 from tests.coordinator.idle_leader import run_leader
 from tests.coordinator.test_authority import write_file, write_manifest
 from tests.coordinator.test_snapshots import create_files
-from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
 from tests.support.shards import build_columns
-from tests.support.waiting import wait_until, wait_until_async
+from tests.support.waiting import wait_until_async
 
 SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
 
