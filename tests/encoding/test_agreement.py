@@ -164,3 +164,15 @@ def test_all_scorers_agree_on_every_storage(tmp_path, seed):
         np.testing.assert_allclose(single_rows, expected[:20], rtol=1e-12)
         loss = -np.log(np.where(labels, expected, 1 - expected)).mean()
         assert evaluate_files(model, str(path), settings).log_loss == pytest.approx(loss, rel=1e-12)
+
+
+def test_rows_without_weight_do_not_affect_an_origin(tmp_path):
+    times = 1.8e9 + np.arange(1000.0)
+    sketches = []
+    for ignored in np.empty(0), np.arange(50.0):
+        weights = np.repeat([0.0, 1.0], [len(ignored), len(times)])
+        pq.write_table(pa.table({"time": np.append(ignored, times), "weight": weights}), tmp_path / "a.parquet")
+        (file,), settings = find_files(str(tmp_path)), DataSettings(missing="indicator", weight="weight")
+        split = Split(FileEntry(0, "shard", "a.parquet", file.size, file.is_splittable))
+        sketches.append(profile_split(file, split, settings, ["time"]).sketches)
+    assert sketches[0] == sketches[1] != {}

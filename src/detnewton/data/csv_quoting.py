@@ -13,8 +13,8 @@ from detnewton.data.csv_header import CsvHeader
 
 _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
-_LITERAL_BACKSLASH = re.compile(rb"\\(?![Ntnr])")
-"""A writer that escapes backslashes leaves a single one only in the null marker and for a control character."""
+_LITERAL_BACKSLASH = re.compile(rb"\\(?![Ntnr0Z'])")
+"""A writer that escapes backslashes leaves a single one only for a null, a control character or an apostrophe."""
 
 
 class Quoting(enum.Enum):

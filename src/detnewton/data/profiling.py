@@ -62,11 +62,16 @@ def profile_split(
             raise
         for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
             row_count += span.row_count
+            weights = []
             for name, part, column in read_column_parts(span, role_names):
                 weight_span = replace(part, read_columns=partial(map, {name: column}.get))
-                weight_sums.append(cells.read_weights(weight_span, name).sum())
+                weights.append(cells.read_weights(weight_span, name))
+                weight_sums.append(weights[-1].sum())
+            has_weight = np.concatenate(weights) > 0 if weights else None
             for name, part, column in read_column_parts(span, numeric_names):
-                sketches.add_values(name, values := cells.convert_column(column, name, part, allows_missing=True))
+                values = cells.convert_column(column, name, part, allows_missing=True)
+                rows = slice(start := part.first_row - span.first_row, start + len(values))
+                sketches.add_values(name, values if has_weight is None else values[has_weight[rows]])
                 if np.isnan(values).any():
                     missing_columns.add(name)
                 report_progress()

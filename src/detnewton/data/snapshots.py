@@ -98,7 +98,7 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
             if files := [file] if file else _collect_files(_list_tree(store, child, store.list_tree(child)), child):
                 table_formats.check_parents(store, path, files, name)
                 for file_list in content.file_lists:
-                    check_file_list(file_list, child, [item.path for item in files])
+                    check_file_list(file_list, child, {item.path: item for item in files})
                 return files
     raise EmptyShardError(f"shard {shard!r} has no data file in {path}")
 
@@ -172,7 +172,7 @@ def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Dire
             file_lists += [(parent, file) for file in content.file_lists]
         paths = [f"{parent}/{name}" for parent in paths for name, file in tree[parent].items() if file is None]
     for parent, file_list in file_lists:
-        check_file_list(file_list, parent, [file.path for file in _collect_files(tree, parent)])
+        check_file_list(file_list, parent, {file.path: file for file in _collect_files(tree, parent)})
     return tree
 
 

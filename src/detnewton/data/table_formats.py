@@ -69,7 +69,7 @@ def check_metadata_directories(list_directory: Callable[[str], Directory], path:
         for file in iterate_unexplained_files(list_directory, f"{path}/{name}"):
             # A visible directory may be the user's, so it needs the numbered binary files of a log.
             file_name = posixpath.basename(file.path)
-            is_log_file = is_hidden(name) or (re.search(r"\d", file_name) and not file_name.endswith(".json"))
+            is_log_file = is_hidden(name) or (re.search(r"(^v?|-)\d", file_name) and not file_name.endswith(".json"))
             if file.format is FileFormat.UNKNOWN and is_log_file:
                 raise describe_metadata(f"{path}/{name}")
 
@@ -129,7 +129,7 @@ def check_parents(store: FileStore, directory: str, files: Collection[DataFile],
         check_entry_names(root, entries.keys() & _MARKERS)
         check_metadata_directories(store.list_directory, root, entries)
         for file_list in find_file_lists(entries).values():
-            paths = [resolved + file.path.removeprefix(directory) for file in files]
+            paths = {resolved + file.path.removeprefix(directory): file for file in files}
             check_file_list(file_list, f"{resolved}/{child}".rstrip("/"), paths)
 
 
