@@ -55,9 +55,9 @@ def test_invalid_requests_get_typed_errors_and_change_nothing(start_cluster, tmp
         assert (status, answer["error"]) == (400, "invalid_request") and message in answer["message"], answer
     assert get_error("/v1/retrains", "POST", b" " * (MAX_BODY_BYTES + 1)) == (413, "too_large")
     generator = random.Random(0)
-    manifest = [SHARD | {"shard": generator.randbytes(50).hex()} for _ in range(25_000)]
+    manifest = [SHARD | {name: generator.randbytes(60).hex() for name in ("shard", "fingerprint")} for _ in range(9000)]
     status, answer = send_request(f"{url}/v1/retrains", token, "POST", {"snapshot": "hour-1", "manifest": manifest})
-    assert status == 413 and "the limit is 1000000" in answer["message"]
+    assert status == 413 and "the limit is 1000000" in answer["message"], answer
     for query in ("after=x", "after=-1", "wait=nan", f"after={10**30}"):
         assert get_error(f"/v1/models/published?{query}") == (400, "invalid_request"), query
     for path in ("models/published", "models/latest", "models/0", "models/1", f"models/{10**30}", "rounds/1", "x"):
