@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from detnewton.api import ErrorCode
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
-from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId
+from detnewton.control.order import parse_snapshot
+from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId, TrainingRequest
 
 _PERMISSION = "set allow_older (--allow-older)"
 
@@ -25,11 +26,17 @@ def describe_order_conflict(snapshot: SnapshotId, other: SnapshotId) -> str | No
     )
 
 
+def continues_series(model: ModelRecord, snapshot: SnapshotId) -> bool:
+    """Return whether snapshots of its scale have been in service, and `snapshot` is newer than all of them."""
+    time = snapshot.time
+    return time is not None and time.value > model.newest_times.get(time.scale, time.value)
+
+
 def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
     """Return why a retrain of `snapshot` needs `allows_older` to publish."""
     if (publication := model.publication) is None:
         return None
-    if conflict := describe_order_conflict(snapshot, publication.snapshot):
+    if (conflict := describe_order_conflict(snapshot, publication.snapshot)) and not continues_series(model, snapshot):
         return conflict
     if snapshot.time is None:
         is_withdrawn = publication.chosen_version is not None
@@ -40,7 +47,8 @@ def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
         return None
     return (
         f"snapshot {snapshot.name!r} is not newer than all that were in service up to an operator's last revert, "
-        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}"
+        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}, "
+        "or run `detnewton model reset-watermark`"
     )
 
 
@@ -84,8 +92,24 @@ def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
 def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
     """Return why `retrain` needs `allows_older` to follow the retrains that are about to publish."""
     others = (other for other in state.list_publishing(retrain.request.model) if other.is_runnable)
+    if continues_series(state.get_model(retrain.request.model), retrain.request.snapshot):
+        others = (other for other in others if other.request.snapshot.is_newer_than(retrain.request.snapshot))
     conflicts = (describe_order_conflict(retrain.request.snapshot, other.request.snapshot) for other in others)
     return next(filter(None, conflicts), None)
+
+
+def _describe_time_conflict(state: ClusterState, request: TrainingRequest) -> str | None:
+    """Another reading of a name, such as month-first for day-first, could make an old snapshot the newest."""
+    name, time = request.snapshot.name, request.snapshot.time
+    recorded = record.time if (record := state.get_model(request.model).snapshots.get(name)) else None
+    if not (time and recorded and time.scale == recorded.scale and time != recorded):
+        return None
+    if parse_snapshot(request.pattern, name).time != time:
+        return None
+    return (
+        f"snapshot_pattern {request.pattern!r} gives snapshot {name!r} the logical time {time.value}, but "
+        f"{recorded.value} is recorded; to replace that time, {_PERMISSION}"
+    )
 
 
 def check_admission(state: ClusterState, retrain: Retrain) -> None:
@@ -95,7 +119,7 @@ def check_admission(state: ClusterState, retrain: Retrain) -> None:
         return
     refusal = describe_refusal(state, retrain)
     if not retrain.allows_older:
-        refusal = refusal or describe_queue_conflict(state, retrain)
+        refusal = refusal or describe_queue_conflict(state, retrain) or _describe_time_conflict(state, request)
     if not retrain.allows_label_change and (last := find_last_queued(state, request.model)):
         refusal = refusal or describe_label_change(request.model, request.settings.label, last.request.settings.label)
     if refusal:
