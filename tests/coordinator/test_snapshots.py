@@ -138,7 +138,7 @@ def test_digest_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_
         path = next((directory / "a").iterdir()).rename(directory / "a" / name)
         path.write_bytes(content)
         os.utime(path, (seconds, seconds))
-        return identify_files(run_listing(config)).digest
+        return run_listing(config).snapshots[0].catalog.digest
 
     states = [("0.parquet", b"1", 5), ("1.parquet", b"1", 5), ("0.parquet", b"12", 5), ("0.parquet", b"1", 6)]
     digests = [compute_digest(*state) for state in states]
