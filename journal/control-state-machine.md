@@ -37,6 +37,8 @@ that a revert restarts must read the new model in service from the log.
 again. A failover through the stored documents follows each change. The invariants are checked against the test's own history of when each write was sent, and never
 against the state's revisions. `test_invariants.py` replaces one expression in each of 19 rules, and requires that the search reports the matching invariant.
 
+In the test suite it visits 157,038 sequences of up to 4 or 5 steps after each scenario's prefix. One step deeper, it visited 1,302,247 without a violation.
+
 The search's first two reports were errors of its own model: it let a follow-up publish without the listing that precedes every publication, and it
 did not expect a due time to fire again after a pause had ended its retrain.
 
@@ -44,3 +46,9 @@ did not expect a due time to fire again after a pause had ended its retrain.
 
 - `sweep` detected changed files by repeating its first request and comparing ids. With stable ids that check could never fail, and comparing
   versions instead failed every local sweep, whose repetition publishes again. A retrain's status now has `files_digest`, and the repetition is gone.
+- Porting the old tests found 21 more defects; see [control-test-successors.md](control-test-successors.md) and [schedule-test-successors.md](schedule-test-successors.md).
+  The search had missed them because its scenarios have one model, one series of counters and no windows.
+- A black-box test found five more, all in features outside the search. Deleting a model released its label, which the other models then learned from, and
+  ended the pause of its configured schedule. A declared time took the scale of the model in service, so a timestamp counted as hour 1,577,836,800: that was an
+  inference again. Only scheduled attempts waited for a recurring name's new files, so a retry could undo a revert. And a running attempt whose files
+  returned to those of the earlier time neither restarted nor waited, which made the leader spin.

@@ -1,12 +1,15 @@
 """Several running retrains, priorities, a hundred due models, and deleting a model."""
 
+import pytest
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control import commands
 from detnewton.control.documents import encode_changes
+from detnewton.control.errors import ApiError
 from detnewton.control.planning import DueListing
 from detnewton.control.schedule import find_due_retrain
+from detnewton.control.transitions import apply_command
 from tests.control.world import CONFIG, World
 
 
@@ -51,3 +54,18 @@ def test_delayed_writes_neither_revive_a_deleted_model_nor_delete_its_successor(
     assert world.submit("hour-1", model="mistake")
     assert not world.deliver(1)
     assert list_running_models(world) == ["mistake"]
+
+
+def test_label_of_a_deleted_model_stays_reserved():
+    world = World()
+    world.submit("hour-1", model="conversion", label="converted")
+    world.finish()
+    assert world.send(commands.DeleteModel("conversion"))
+    assert "converted" in world.get_attempt(world.submit("hour-2")).reserved_columns
+
+
+def test_model_with_a_configured_schedule_is_not_deleted():
+    world, config = World(), replace(CONFIG, schedule=ScheduleSettings(enabled=True))
+    world.set_schedule(False)
+    with pytest.raises(ApiError, match="configured schedule"):
+        apply_command(world.state, commands.DeleteModel("default", revision=world.state.revision), config, world.now)

@@ -1,6 +1,5 @@
 """Open bugs of the choice and the reading of a retrain's files."""
 
-
 import numpy as np
 
 from tests.coordinator.test_authority import write_snapshot

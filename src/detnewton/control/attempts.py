@@ -45,12 +45,13 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     request, attempt = retrain.request, retrain.attempt
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
-    previous_key = record.previous_key if record and is_recorded and attempt.origin is Origin.SCHEDULE else ""
+    previous_key = record.previous_key if record and is_recorded and not retrain.allows_older else ""
     if isinstance(listing, FileSet) and listing.snapshot_key == previous_key:
-        listing = f"{request.snapshot.name!r} still has the files of an earlier due time"
+        listing = f"{request.snapshot.name!r} still has the files of an earlier due time or logical_time"
     if isinstance(listing, str):
-        if attempt.files is None:
-            draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
+        if attempt.files is not None:
+            draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={}, failed_check=None)
+        draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
         return
     if attempt.files is not None:
         if attempt.files.digest == listing.digest:
@@ -73,9 +74,10 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
 
 
 def _list_reserved_columns(draft: StateDraft, retrain: Retrain) -> set[str]:
-    """Return the labels of the other models, including those that have not converged yet."""
+    """Return the labels of the other models, including those that are deleted or have not converged yet."""
     state, request = draft.state, retrain.request
     labels = [(name, model.label) for name, model in state.models.items()]
+    labels += state.deleted_labels.items()
     others = (other for other in state.retrains.values() if other.attempt.state is not RetrainState.FAILED)
     labels += [(other.request.model, other.request.settings.label) for other in others]
     configured = draft.config.list_implied_columns(request.model, request.settings.label)
@@ -102,7 +104,9 @@ def _end_preload(draft: StateDraft, retrain: Retrain) -> None:
 
 
 def record_listing(draft: StateDraft, command: commands.RecordListing) -> None:
-    apply_listing(draft, draft.state.retrains[command.retrain_id], command.listing)
+    retrain = draft.state.retrains[command.retrain_id]
+    if isinstance(command.listing, FileSet) or not retrain.is_runnable:  # Otherwise a later listing has succeeded.
+        apply_listing(draft, retrain, command.listing)
 
 
 def start_attempt(draft: StateDraft, command: commands.StartAttempt) -> None:

@@ -2,8 +2,10 @@
 
 from msgspec.structs import replace
 
+from detnewton.api import ErrorCode
 from detnewton.control.commands import DeleteModel, RestoreCluster
 from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
 
 REVISIONS_PER_SECOND = 1000
@@ -14,12 +16,17 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     state = draft.state
     if (model := state.models.get(command.model)) is None:
         return
+    if draft.config.get_schedule(command.model).enabled:
+        message = f"the configured schedule of model {command.model!r} would train it again: disable that first"
+        raise ApiError(ErrorCode.CONFLICT, message)
     retrains = {key: retrain for key, retrain in state.retrains.items() if retrain.request.model != command.model}
     revisions = [retrain.request_revision for key, retrain in state.retrains.items() if key not in retrains]
     change_revision = max(model.service_revision, model.schedule.override_revision, *revisions)
     draft.require_revision(command.revision, change_revision, f"model {command.model!r} has been changed")
     models = {name: other for name, other in state.models.items() if name != command.model}
     draft.update_cluster(models=models, retrains=retrains, minimum_revision=draft.advance_revision())
+    if model.label:
+        draft.update_cluster(deleted_labels=state.deleted_labels | {command.model: model.label})
 
 
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:

@@ -44,7 +44,7 @@ def resolve_snapshot(
     if declared_time is not None:
         if recurs and 0 <= declared_time < _MAX_UNIX_TIME and format_snapshot_name(pattern, declared_time) == name:
             declared_time = find_period_start(pattern, declared_time)
-        scale = get_time_scale(pattern) if declared_pattern or recurs else served_time.scale if served_time else ""
+        scale = get_time_scale(pattern) if declared_pattern else ""
         return SnapshotId(name, LogicalTime(scale, declared_time)), pattern
     if declared_pattern and not recurs:
         if parsed.time is None:

@@ -257,6 +257,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     preloaded_snapshot: str | None = None
     preload_revision: int = 0
     models: dict[str, ModelRecord] = {}
+    deleted_labels: dict[str, str] = {}
+    """By deleted model. The files still have these columns, and another model must not learn from them."""
     retrains: dict[str, Retrain] = {}
     workers: dict[str, ExpectedWorker] = {}
     registrations: dict[str, StoredRegistration] = {}
