@@ -1,5 +1,6 @@
 """Requests that state their snapshot's logical time."""
 
+from detnewton.control.state import FileSet
 from tests.control.world import World
 
 
@@ -37,3 +38,10 @@ def test_running_attempt_waits_once_the_earlier_files_return():
     world.file_versions = earlier_versions
     world.list_unfinished()
     assert not world.state.list_running() and "still has the files" in world.get_attempt(retrain_id).reason
+
+
+def test_recurring_name_is_trained_again_if_the_leader_cannot_list_its_files():
+    world = World()
+    world.list_files = lambda name: FileSet(snapshot_key="configured shards", digest="configured shards")
+    for time in 1000, 2000:
+        assert world.submit("latest", time=time) and world.finish()

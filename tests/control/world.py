@@ -89,7 +89,7 @@ class World:
         if name not in self.file_versions:
             return "it has no marker"
         key = f"{name}/{self.file_versions[name]}"
-        return FileSet(snapshot_key=key, digest=key)
+        return FileSet(snapshot_key=key, digest=key, file_count=1)
 
     def build_request(self, name, model=DEFAULT_MODEL, publish=True, pattern=None, time=None, **settings):
         snapshot, pattern = resolve_snapshot(self.state.get_model(model), name, (), pattern, time)

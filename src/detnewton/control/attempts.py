@@ -46,7 +46,12 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
     previous_key = record.previous_key if record and is_recorded and not retrain.allows_older else ""
-    if isinstance(listing, FileSet) and listing.snapshot_key == previous_key:
+    # Without listed files or a manifest, the key does not depend on the content.
+    if (
+        isinstance(listing, FileSet)
+        and listing.snapshot_key == previous_key
+        and (listing.file_count or request.manifest)
+    ):
         listing = f"{request.snapshot.name!r} still has the files of an earlier due time or logical_time"
     if isinstance(listing, str):
         if attempt.files is not None:
