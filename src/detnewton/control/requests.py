@@ -4,12 +4,21 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control import admission
-from detnewton.control.attempts import apply_listing, is_settled
+from detnewton.control.attempts import apply_listing, is_in_service, is_settled
 from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.outcomes import finish_attempt, interrupt_attempt, report_outcome
-from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Retrain, TrainingRequest
+from detnewton.control.state import (
+    Attempt,
+    ClusterState,
+    FileSet,
+    Interruption,
+    Origin,
+    Retrain,
+    Sampling,
+    TrainingRequest,
+)
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState
 
@@ -21,15 +30,13 @@ _RECORDED_MANIFEST_COUNT = 100
 
 def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
     state, request = draft.state, command.request
-    previous, last = state.retrains.get(request.compute_id()), admission.find_last_queued(state, request.model)
-    # It may supersede a retrain that was permitted to make the same change.
-    inherits_label = last and last.allows_label_change and last.request.settings.label == request.settings.label
+    previous = state.retrains.get(request.compute_id())
     retrain = replace(
         build_retrain(draft, request, Origin.REQUEST),
         allows_older=command.allows_older,
-        allows_label_change=command.allows_label_change or bool(inherits_label),
+        allows_label_change=command.allows_label_change,
     )
-    if previous and previous.is_finished and is_repetition(state, previous, command.listing, command.allows_older):
+    if previous and previous.is_finished and is_repetition(state, previous, command):
         _confirm_publication(draft, previous, command.revision)
         return
     if previous and previous.request.manifest != request.manifest:
@@ -64,20 +71,28 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
     )
 
 
-def is_repetition(state: ClusterState, finished: Retrain, listing: Listing, allows_older: bool) -> bool:
-    """Return whether the outcome of `finished` also answers a request that has found `listing`."""
-    request, attempt = finished.request, finished.attempt
-    if isinstance(listing, FileSet) and is_settled(state, finished, attempt, listing):
+def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain) -> bool:
+    """Return whether the outcome of `finished` also answers `command`."""
+    request, attempt, files = finished.request, finished.attempt, command.listing
+    if not isinstance(files, FileSet) or (earlier_files := attempt.files) is None:
+        return False
+    if command.revision is not None and command.revision < finished.request_revision:
+        attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
+    if is_settled(state, finished, attempt, files):
         return True
-    if allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED or attempt.files is None:
+    if command.allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED:
         return False
-    model = state.get_model(request.model)
-    if not (admission.describe_rollback(model, request.snapshot) or admission.describe_queue_conflict(state, finished)):
-        return False
-    # It may not run again. Only a request with new data has to be told so.
-    return isinstance(listing, FileSet) and (
-        listing.snapshot_key == attempt.files.snapshot_key
-        and listing.window_keys.items() <= attempt.files.window_keys.items()
+    rollback = admission.describe_rollback(state.get_model(request.model), request.snapshot)
+    if is_in_service(state, finished, attempt):
+        if attempt.shard_errors and rollback:
+            return False  # The refusal names the permission that its follow-up needs.
+        if not attempt.shard_errors and files.has_same_keys(earlier_files):
+            # Other change times alone do not undo a decision or a queued request.
+            return bool(rollback or admission.find_last_queued(state, request.model))
+    # If it may not run again, only a request with new data has to be told so.
+    return bool(rollback or admission.describe_queue_conflict(state, finished)) and (
+        files.snapshot_key == earlier_files.snapshot_key
+        and files.window_keys.items() <= earlier_files.window_keys.items()
     )
 
 
@@ -107,6 +122,8 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
         return
     previous_key = (record.key or record.previous_key) if record and record.time else ""
     draft.update_snapshot(model_name, snapshot.name, time=snapshot.time, key="", previous_key=previous_key)
+    if previous_key:
+        draft.update_snapshot(model_name, snapshot.name, sampling=None)
     for other in draft.state.list_publishing(model_name):
         is_replaced = other.request.snapshot.name == snapshot.name and snapshot.is_newer_than(other.request.snapshot)
         if is_replaced and not other.is_runnable:
@@ -127,7 +144,7 @@ def _replace_manifest(draft: StateDraft, retrain: Retrain, previous: Retrain, re
 
 def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, command: SubmitRetrain) -> None:
     """A request that adds nothing, and may be a copy of the one that is being served, keeps that one's revision."""
-    attempt, listing = unfinished.attempt, command.listing
+    attempt, files, listing = unfinished.attempt, unfinished.attempt.files, command.listing
     is_requested = attempt.origin is not Origin.RETURNED_DATA
     retrain = replace(
         retrain,
@@ -138,8 +155,10 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         allows_label_change=retrain.allows_label_change or unfinished.allows_label_change,
     )
     has_new_manifest = retrain.request.manifest != unfinished.request.manifest
+    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
+    is_correction = isinstance(listing, FileSet) and files and listing.snapshot_key != files.snapshot_key
     permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
-    if has_new_manifest or permissions[0] != permissions[1]:
+    if has_new_manifest or is_correction or permissions[0] != permissions[1]:
         admission.check_revision(draft, retrain, command.revision)
     elif not draft.is_informed(command.revision, unfinished.request_revision):
         requested_at = unfinished.requested_at if is_requested else draft.now
@@ -147,12 +166,11 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
     if retrain.request_revision > draft.state.revision:
         draft.advance_revision()
     draft.put_retrain(retrain)
+    if has_new_manifest or is_correction:
+        retrain = draft.update_retrain(retrain.id, is_resubmitted=True)
     if has_new_manifest:
-        draft.update_retrain(retrain.id, is_resubmitted=True)
         retrain = draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={})
-    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
-    files = retrain.attempt.files
-    if files is None or (isinstance(listing, FileSet) and listing.snapshot_key != files.snapshot_key):
+    if retrain.attempt.files is None or is_correction:
         apply_listing(draft, retrain, listing)
 
 
@@ -163,6 +181,8 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | No
         return
     if draft.is_informed(revision, model.service_revision):
         draft.update_model(retrain.request.model, service_revision=(current := draft.advance_revision()))
+        sampling = Sampling.from_settings(retrain.request.settings)
+        draft.update_snapshot(retrain.request.model, publication.snapshot.name, sampling=sampling)
         # A repetition ends no queued retrain, so it counts as the latest request only if there is none.
         if not draft.state.list_publishing(retrain.request.model):
             draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))
