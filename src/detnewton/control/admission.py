@@ -27,9 +27,16 @@ def describe_order_conflict(snapshot: SnapshotId, other: SnapshotId) -> str | No
 
 
 def continues_series(model: ModelRecord, snapshot: SnapshotId) -> bool:
-    """Return whether snapshots of its scale have been in service, and `snapshot` is newer than all of them."""
-    time = snapshot.time
-    return time is not None and time.value > model.newest_times.get(time.scale, time.value)
+    """Return whether `snapshot` is the next of a series that the decision for the model in service has interrupted.
+
+    Once a retrain has followed that decision, or a revert has confirmed the new series, the earlier one has ended.
+    """
+    time, served = snapshot.time, model.publication
+    if time is None or served is None or served.request_revision > model.decision_revision:
+        return False
+    served_time = served.snapshot.time
+    is_reverted = served_time is not None and served_time.value < model.newest_times[served_time.scale]
+    return not is_reverted and time.value > model.newest_times.get(time.scale, time.value)
 
 
 def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
@@ -92,9 +99,10 @@ def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
 def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
     """Return why `retrain` needs `allows_older` to follow the retrains that are about to publish."""
     others = (other for other in state.list_publishing(retrain.request.model) if other.is_runnable)
-    if continues_series(state.get_model(retrain.request.model), retrain.request.snapshot):
-        others = (other for other in others if other.request.snapshot.is_newer_than(retrain.request.snapshot))
-    conflicts = (describe_order_conflict(retrain.request.snapshot, other.request.snapshot) for other in others)
+    model, snapshot = state.get_model(retrain.request.model), retrain.request.snapshot
+    if continues_series(model, snapshot) or (model.publication and snapshot.is_newer_than(model.publication.snapshot)):
+        others = (other for other in others if other.request.snapshot.is_newer_than(snapshot))
+    conflicts = (describe_order_conflict(snapshot, other.request.snapshot) for other in others)
     return next(filter(None, conflicts), None)
 
 

@@ -155,8 +155,9 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         allows_label_change=retrain.allows_label_change or unfinished.allows_label_change,
     )
     has_new_manifest = retrain.request.manifest != unfinished.request.manifest
-    # The attempt follows changes of its older snapshots by itself, but waits if its newest one has lost files.
-    is_correction = isinstance(listing, FileSet) and files and listing.snapshot_key != files.snapshot_key
+    is_correction = isinstance(listing, FileSet) and files is not None and listing.digest != files.digest
+    if isinstance(listing, FileSet) and attempt.verdicts:  # The request was listed without them.
+        is_correction &= not listing.has_same_keys(files)
     permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
     if has_new_manifest or is_correction or permissions[0] != permissions[1]:
         admission.check_revision(draft, retrain, command.revision)
