@@ -2,6 +2,7 @@
 
 import pytest
 
+from detnewton.verdicts.ledger import Verdict
 from detnewton.control.commands import SkipSnapshots
 from tests.control.storage_world import REJECTED, StorageWorld, for_each_file_change, publish_hours
 
@@ -14,7 +15,8 @@ def world():
 @pytest.mark.parametrize("is_complete", [False, True])
 def test_cancellation_ends_a_shortened_window_and_its_repetition(world, is_complete):
     retrain_id = world.submit("hour-3")
-    world.apply(SkipSnapshots(retrain_id, 1, {}, False, None, world.set_files("hour-3", skipped_hours=(0,))))
+    verdicts = {"hour-0": Verdict("original", "unusable")}
+    world.apply(SkipSnapshots(retrain_id, 1, verdicts, False, None, world.set_files("hour-3", skipped_hours=(0,))))
     world.set_files("hour-3")
     other_ids = [world.submit("hour-3", l2=1.0), world.submit("hour-3", publish=False)]
     index = world.delay_cancellation(retrain_id)

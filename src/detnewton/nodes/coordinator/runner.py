@@ -276,6 +276,9 @@ class RetrainRunner:
                     start_time = time.monotonic()
                     draft = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
                     seconds = time.monotonic() - start_time
+                if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
+                    self._term.requested_ids.remove(self.retrain.id)
+                    is_confirmed, needs_check = self.is_renewing, True
                 if is_saved := is_confirmed or draft.record.outcome is None:
                     await self._save_commit(draft, seconds)
             if needs_check:

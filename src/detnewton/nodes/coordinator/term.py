@@ -70,6 +70,8 @@ class LeaderTerm:
         self.lister = WindowLister(config)
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
         """Of the attempts that have yielded, by retrain id and attempt number."""
+        self.requested_ids: set[str] = set()
+        """The running retrains that a client has requested since their files were last checked."""
         self._fence = leadership.fence
         self._metrics = metrics
         self._lock = asyncio.Lock()
