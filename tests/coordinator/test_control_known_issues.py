@@ -31,7 +31,6 @@ def test_retrain_of_a_deleted_model_is_not_in_service(client):
     check_expectation(status.state != "published" or status.replaced_by is not None, status)
 
 
-@expect_known_issue("a revert without a revision undoes a later deletion")
 def test_delayed_revert_does_not_undo_a_deletion():
     world = World()
     assert world.submit("hour-1", model="other") and world.finish()
@@ -49,7 +48,6 @@ def test_deletion_does_not_refuse_a_request_of_another_model():
     check_expectation(world.deliver(request_index), world.refusal)
 
 
-@expect_known_issue("the refusal recommends reset-watermark where that has no effect")
 def test_refusal_does_not_recommend_a_second_reset():
     world = World()
     assert world.submit("hour-1", publish=False) and world.finish() and world.republish(0)
@@ -58,7 +56,6 @@ def test_refusal_does_not_recommend_a_second_reset():
     check_expectation(world.submit("hour-1") or "reset-watermark" not in world.refusal, world.refusal)
 
 
-@expect_known_issue("a logical_time in milliseconds is accepted for a recurring name, and its window answers 500")
 def test_logical_time_beyond_the_calendar_is_an_input_error():
     snapshot = None
     with suppress(InputError):

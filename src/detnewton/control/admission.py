@@ -54,9 +54,8 @@ def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
         return None
     return (
         f"snapshot {snapshot.name!r} is not newer than all that were in service up to an operator's last revert, "
-        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}, "
-        "or run `detnewton model reset-watermark`"
-    )
+        f"override, promotion or rollback; to replace the model in service anyway, {_PERMISSION}"
+    ) + ", or run `detnewton model reset-watermark`" * snapshot.is_newer_than(publication.snapshot)
 
 
 def describe_label_change(model_name: str, label: str | None, expected_label: str | None) -> str | None:

@@ -9,11 +9,14 @@ from detnewton.formats.snapshot_pattern import (
     find_period_start,
     format_snapshot_name,
     get_time_scale,
+    get_unit_seconds,
     is_wrapping,
     matches_pattern,
     parse_logical_time,
 )
 
+_MAX_CYCLE_LENGTH = 1440
+"""The minutes of a day."""
 _MAX_UNIX_TIME = 2**37
 """Within the range of `datetime`."""
 
@@ -42,7 +45,9 @@ def resolve_snapshot(
     pattern = declared_pattern or _select_pattern(name, filter(None, (*schedule_patterns, own_pattern)))
     parsed, recurs = parse_snapshot(pattern, name), bool(pattern) and is_wrapping(pattern)
     if declared_time is not None:
-        if recurs and 0 <= declared_time < _MAX_UNIX_TIME and format_snapshot_name(pattern, declared_time) == name:
+        if recurs and not 0 <= declared_time < _MAX_UNIX_TIME:
+            raise InputError(f"logical_time must be in Unix seconds for the pattern {pattern!r}, got {declared_time}")
+        if recurs and format_snapshot_name(pattern, declared_time) == name:
             declared_time = find_period_start(pattern, declared_time)
         scale = get_time_scale(pattern) if declared_pattern else ""
         return SnapshotId(name, LogicalTime(scale, declared_time)), pattern
@@ -53,6 +58,13 @@ def resolve_snapshot(
     if parsed.time and served_time and recorded_time and parsed.time.scale == served_time.scale != recorded_time.scale:
         return parsed, pattern  # The record is of a series that the model has left.
     return SnapshotId(name, recorded_time or parsed.time), pattern
+
+
+def find_last_occurrence(pattern: str, name: str, now: float) -> SnapshotId:
+    """Return the snapshot of the last period up to `now` that the wrapping `pattern` gives `name`."""
+    times = (int(now) - index * get_unit_seconds(pattern) for index in range(_MAX_CYCLE_LENGTH))
+    time = next((time for time in times if time >= 0 and format_snapshot_name(pattern, time) == name), None)
+    return SnapshotId(name, None if time is None else LogicalTime("", find_period_start(pattern, time)))
 
 
 def _select_pattern(name: str, known_patterns: Iterable[str]) -> str:

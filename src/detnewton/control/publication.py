@@ -143,6 +143,8 @@ def _check_revision(draft: StateDraft, command: PublishVersion) -> None:
     if revision is not None:
         change = f"the published version of model {name!r} has changed since revision {revision}"
         draft.require_revision(revision, model.service_revision, change)
+    elif name not in draft.state.models:
+        draft.require_revision(None, 0, f"model {name!r} has been deleted")
     elif model.publication and model.publication.version > command.named_version:
         change = f"version {model.publication.version} was published after version {command.named_version}"
         draft.require_revision(None, 0, change)

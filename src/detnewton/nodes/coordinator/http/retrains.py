@@ -19,7 +19,7 @@ from detnewton.concurrency.tasks import wait_for_event
 from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
-from detnewton.control.order import resolve_snapshot
+from detnewton.control.order import find_last_occurrence, resolve_snapshot
 from detnewton.control.schedule import get_priority, list_schedules
 from detnewton.control.state import TrainingRequest
 from detnewton.data.names import SUCCESS_MARKER, validate_name
@@ -52,6 +52,9 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     schedules = list_schedules(term.config, model, body.model)
     patterns = (schedule.snapshot_pattern for schedule in schedules)
     snapshot, pattern = resolve_snapshot(model, body.snapshot, patterns, body.snapshot_pattern, body.logical_time)
+    if snapshot.time is None and pattern and model.publication is None and body.publish:
+        # A first model replaces none, but its schedule can follow it only if it has a time.
+        snapshot = find_last_occurrence(pattern, snapshot.name, time.time())
     request = TrainingRequest(
         snapshot=snapshot,
         settings=settings,
