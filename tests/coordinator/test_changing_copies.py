@@ -156,3 +156,26 @@ def test_registration_outlasts_its_worker_and_the_leader(tmp_path):
         deployment.replace_leader()
         status = deployment.client.wait_for_retrain(deployment.submit_retrain(1), timeout_seconds=90)
         assert status.state == "published" and deployment.check_model(status.version).coverage == 1
+
+
+def test_changing_copies_of_a_standby_that_is_the_only_reader_are_not_trained_on(tmp_path):
+    """While the designated worker runs, it is the primary of every split, so the standby's rows are rarely counted."""
+    generator = random.Random(f"{SEED} only reader")
+    with Deployment(tmp_path, "standby", "agreement") as deployment:
+        deployment.start_nodes()
+        assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
+        deployment.workers[0].kill()
+        deployment.workers.pop(0).wait()
+        for name in list(FILES)[-2:]:  # Over 10% of the rows, in files that `change_copy` never repairs.
+            write_file(tmp_path / "disk-1/hour" / name, FILES[name] | {"x0": -FILES[name]["x0"]})
+        retrain_id = deployment.submit_retrain(1)
+        for index in range(FAULT_COUNT):
+            deployment.change_copy(generator)
+            if index == FAULT_COUNT // 2:
+                deployment.replace_leader()
+            time.sleep(generator.expovariate(20))
+        wait_until(lambda: deployment.client.get_retrain(retrain_id).state not in ("pending", "running"))
+        deployment.repair_copies()
+        status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
+        assert status.state == "published", status.reason
+        deployment.check_model(status.version)

@@ -10,15 +10,16 @@ from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leade
 
 
 async def test_outcomes_cancellations_and_resubmissions_are_recovered(deployment):
-    for hour in range(1, 5):
+    for hour in range(1, 6):
         deployment.write_snapshot(f"hour-{hour}")
     async with run_idle_leader(deployment.config) as term:
         published_id = await submit_snapshot(term, deployment, "hour-1")
-        candidate_id = await submit_snapshot(term, deployment, "hour-4", publish=False)
+        candidate_ids = [await submit_snapshot(term, deployment, f"hour-{hour}", publish=False) for hour in (4, 5)]
     async with open_replica(deployment.config, "replica-0") as replica:
         old_head = await read_head(replica.consensus.store)
     async with run_idle_leader(deployment.config) as term:
-        await operations.cancel_retrain(term, candidate_id, None)
+        for candidate_id in candidate_ids:
+            await operations.cancel_retrain(term, candidate_id, None)
         await publish_active_retrain(term)
         rejected_id = await submit_snapshot(term, deployment, "hour-2")
         await publish_active_retrain(term, RetrainState.REJECTED)
@@ -33,5 +34,6 @@ async def test_outcomes_cancellations_and_resubmissions_are_recovered(deployment
             state = StateDecoder().decode_state(log.get_documents())
     assert state.retrains[published_id].attempt.state is RetrainState.PUBLISHED
     assert state.retrains[rejected_id].attempt.state is RetrainState.REJECTED
-    assert state.retrains[candidate_id].attempt.interruption is Interruption.CANCELLED
+    for candidate_id in candidate_ids:
+        assert state.retrains[candidate_id].attempt.interruption is Interruption.CANCELLED
     assert [retrain.id for retrain in state.list_unfinished()] == [resubmitted_id]

@@ -104,6 +104,9 @@ def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster
     followers = [replica.name for replica in cluster.client.get_status().replicas if replica.name != leader]
     cluster.pause_node("shard-0")  # The submission needs a majority too, so it precedes the fault.
     retrain_id = send_request(f"{url}/v1/retrains", token, "POST", {"snapshot": "hour-1"})[1]["id"]
+    # Commits are serialized. A confirmed write after the attempt's start ensures that the failing commit is a round's.
+    wait_until(lambda: cluster.client.get_retrain(retrain_id).state != "pending")
+    assert send_request(f"{url}/v1/schedule", token, "PUT", {"enabled": False})[0] == 200
     for name in followers:
         cluster.pause_node(name)
     cluster.resume_node("shard-0")

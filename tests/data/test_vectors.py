@@ -173,6 +173,11 @@ def test_single_row_is_scored_with_any_element_type(vector):
         assert_allclose(MODEL.predict_proba(row), expected, rtol=1e-14, strict=True)
 
 
+def test_score_of_a_decimal_vector_is_independent_of_other_rows():
+    rows = [[Decimal("4.1")] * 12, [Decimal("0.125")] * 12]
+    assert_allclose(MODEL.predict_proba({"v": rows[:1]}), MODEL.predict_proba({"v": rows})[:1], rtol=1e-12)
+
+
 def test_mapping_may_hold_a_matrix():
     assert_allclose(MODEL.predict_proba({"v": MATRIX}), PROBABILITIES, rtol=1e-14)
 

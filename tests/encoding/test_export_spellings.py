@@ -26,13 +26,14 @@ COLUMNS = {
 }
 NUMBER_FORMATS = ["+", "025", "e", "E", ".0e", ".18e", ".17g", ".3f", ".45f", "+012.2f", "05.1f", "+03.0f"]
 
-pytestmark = [pytest.mark.parametrize("load_export", [load_onnx, load_skops]), pytest.mark.parametrize("name", COLUMNS)]
+pytestmark = pytest.mark.parametrize("load_export", [load_onnx, load_skops])
 
 
 def build_model(name):
     return build_encoded_model(Encoding(columns=(COLUMNS[name],), matches_values=True))
 
 
+@pytest.mark.parametrize("name", COLUMNS)
 def test_documented_spelling_is_scored_as_the_model_does(tmp_path, load_export, name):
     texts = [*COLUMNS[name].categories, *(unicodedata.normalize("NFD", text) for text in COLUMNS[name].categories)]
     texts += ["", "NULL", "Null", "nONe", "yEs", "nO", "TRUE", "f", "?", "New Haven", "Genève", "7e0", "7.5", "0.1.0"]
@@ -48,6 +49,7 @@ def test_documented_spelling_is_scored_as_the_model_does(tmp_path, load_export, 
         assert frame["x"][~is_correct].tolist() == []
 
 
+@pytest.mark.parametrize("name", COLUMNS)
 def test_other_spelling_is_never_scored_as_another_category(tmp_path, load_export, name):
     texts = [*TEXTS, "70e-1", ".1", "-00", "-0.00", "Viê\N{COMBINING DOT BELOW}t Nam"]
     texts += [unicodedata.normalize("NFD", text[:1]) + text[1:].replace(" ", " \t ") for text in TEXTS]
@@ -60,3 +62,14 @@ def test_other_spelling_is_never_scored_as_another_category(tmp_path, load_expor
     is_correct = np.isclose(scores, model.predict_proba(frame), rtol=1e-12, atol=0)
     assert frame["x"][~is_correct & ~np.isnan(scores)].tolist() == []
     assert is_correct.sum() >= len(TEXTS)
+
+
+@pytest.mark.parametrize("category_type", [CategoryType.INTEGER, CategoryType.TEXT])
+def test_many_categories_are_matched_without_log_output(tmp_path, capfd, load_export, category_type):
+    prefix = "é " * 8 if category_type is CategoryType.TEXT else ""
+    categories = tuple(f"{prefix}{number}" for number in np.random.default_rng(0).choice(10**7, 600, replace=False))
+    column = InputColumn("x", categories, category_type=category_type)
+    model = build_encoded_model(Encoding(columns=(column,), matches_values=True))
+    frame = pd.DataFrame({"x": [*categories, *(f" {text}" for text in categories)]})
+    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
+    assert not capfd.readouterr().err

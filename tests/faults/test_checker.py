@@ -43,8 +43,11 @@ def test_checker_catches_broken_build(tmp_path, install_defect, scenario, promis
         assert promise in findings.violations["audit"][0]
 
 
-@pytest.mark.parametrize(("attempt", "coverage", "is_violation"), [(1, 0.95, True), (0, 0.95, False), (0, 1.0, True)])
-def test_only_a_probe_may_request_a_round_that_an_earlier_leader_commits(attempt, coverage, is_violation):
+@pytest.mark.parametrize(
+    ("attempt", "coverage", "is_violation"),
+    [(1, 0.95, True), (0, 0.95, False), (0, 1.0, True), (2, 0.95, False), (2, 1.0, True)],
+)
+def test_only_a_probe_or_a_follow_up_may_repeat_a_round_of_an_earlier_leader(attempt, coverage, is_violation):
     history, findings, entries = History(), Findings(), {}
     for round_number, epoch, request_attempt in [(1, 1, 1), (2, 1, 1), (1, 2, attempt)]:
         request = {"type": "RoundRequest", "tag": ["retrain", round_number, epoch, ""], "task": b"", "layout_id": ""}
@@ -53,7 +56,7 @@ def test_only_a_probe_may_request_a_round_that_an_earlier_leader_commits(attempt
         summary = {"retrain_id": "retrain", "round_number": version, "epoch": 1, "coverage": coverage}
         entries[version] = [{"summary": summary, "outcome": version == 2}]
 
-    check_fencing(history, entries, findings)
+    check_fencing(history, entries, dict.fromkeys(entries, 1), findings)
 
     assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation
 

@@ -44,7 +44,7 @@ def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, f
     cluster = start_cluster(data_directory, "--curvature", "pooled", replica_count=1)
     status = run_retrain(cluster, 1)
     assert status.state == "rejected" and "click_rate" in {check.measure for check in status.gate.failed_checks}
-    assert run_retrain(cluster, 3).state == "published"
+    assert [run_retrain(cluster, hour).state for hour in (2, 3)] == ["published"] * 2
 
 
 def test_revert_to_an_expired_version_withdraws_the_later_snapshots(start_cluster, tmp_path):

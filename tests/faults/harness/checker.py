@@ -46,9 +46,8 @@ def check_history(cluster, final_models, findings):
     _check_read_order(history, entries, findings)
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
-    check_fencing(history, entries, findings)
     findings.counts["splits with backups"] += history.count_backed_up_splits()
-    previous = None
+    previous, attempts = None, {}
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
         if entry["models"]["default"]["published_version"] == version:
@@ -65,7 +64,8 @@ def check_history(cluster, final_models, findings):
         _check_hessians(stored.record, cluster.workers, history, findings)
         _check_coverage(stored, window, findings)
         _check_step(stored, entry["model"], findings)
-        previous = stored
+        previous, attempts[version] = stored, stored.parent["attempt"]
+    check_fencing(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
 
@@ -136,6 +136,9 @@ def _check_outcomes(history, entries, findings):
             _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]
         )
         findings.require(is_unique, "outcome", f"{description} as {status['version']}; stored: {versions[retrain_id]}")
+        coverages = [entries[version][0]["model"]["coverage"] for version in versions[retrain_id]]
+        is_monotone = all(new >= old or math.isclose(new, old) for old, new in itertools.pairwise(coverages))
+        findings.require(is_monotone, "outcome", f"a follow-up of {retrain_id} lowers the coverage: {coverages}")
 
 
 def _check_log(path, findings):
@@ -143,21 +146,27 @@ def _check_log(path, findings):
         findings.require("Traceback" not in line, "log", f"a node logged an unexpected exception: {line[:2000]}")
 
 
-def check_fencing(history, entries, findings):
+def check_fencing(history, entries, attempts, findings):
     """A leader opens a round only if it is uncommitted after the election. From then on, no predecessor commits it.
 
-    A probe for the data that a partial model lacks also requests round 1, but opens no round.
+    `attempts` has the attempt number of each version with a readable record. A probe for the data that a partial model
+    lacks also requests round 1, but opens no round. The attempts after a partial model's open rounds of their own.
     """
-    summaries = [entry["summary"] for entry, *_ in entries.values() if entry["outcome"]]
-    probed_rounds = {(summary["retrain_id"], 1) for summary in summaries if summary["coverage"] < 1}
-    newest_epochs = Counter()
-    for _, tag in history.requests:
-        if tag in history.training_tags or tag[:2] not in probed_rounds:
-            newest_epochs[tag[:2]] = max(newest_epochs[tag[:2]], tag[2])
-    for version, (entry, *_) in entries.items():
-        if summary := entry["summary"]:
-            is_current = summary["epoch"] >= newest_epochs[summary["retrain_id"], summary["round_number"]]
-            findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
+    partial_attempts, requests = defaultdict(list), defaultdict(list)
+    for version, attempt in attempts.items():
+        entry = entries[version][0]
+        if entry["outcome"] and entry["summary"]["coverage"] < 1:
+            partial_attempts[entry["summary"]["retrain_id"]].append(attempt)
+    for (retrain_id, round_number, epoch, _), numbers in history.request_attempts.items():
+        may_be_probe = round_number == 1 and partial_attempts[retrain_id]
+        requests[retrain_id, round_number] += [(epoch, number) for number in numbers if number or not may_be_probe]
+    for version, attempt in attempts.items():
+        summary = entries[version][0]["summary"]
+        retrain_id, round_number = summary["retrain_id"], summary["round_number"]
+        last_attempt = min((number for number in partial_attempts[retrain_id] if number >= attempt), default=math.inf)
+        epochs = (epoch for epoch, number in requests[retrain_id, round_number] if number <= last_attempt)
+        is_current = summary["epoch"] >= max(epochs, default=0)
+        findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
 def _check_sequence(entries, stored, previous_round, findings):

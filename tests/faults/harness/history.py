@@ -57,8 +57,8 @@ class History:
     """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
-    training_tags: set[tuple] = field(default_factory=set)
-    """Of all requests but the probes for missing data, whose assignment has attempt 0."""
+    request_attempts: dict[tuple, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """The attempt numbers of each request's assignments, by tag. A probe for missing data has attempt 0."""
     layout_ids: dict[tuple, str] = field(default_factory=dict)
     """By tag."""
     allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
@@ -111,8 +111,7 @@ class History:
     def record_received(self, node_name, message, assignment):
         """`assignment` is the last one on the message's connection."""
         if message["type"] == "RoundRequest":
-            if assignment.get("attempt") != 0:
-                self.training_tags.add(tuple(message["tag"]))
+            self.request_attempts[tuple(message["tag"])].add(assignment.get("attempt", 1))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
             self.layout_ids[tuple(message["tag"])] = message["layout_id"]
         elif message["type"] == "Allocation" and message["worker"] == node_name:
