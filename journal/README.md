@@ -50,6 +50,11 @@ The [manual](../README.md#documentation) describes the present product.
 - [Reading tables as other programs write them](table-reading.md)
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)
+- [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
+- [One authority for each shard's files](shard-registrations.md)
+- [Metadata that lists a directory's current files](table-metadata.md)
+- [S3 settings come from the AWS SDK's configuration](s3-settings.md)
+- [An unproven point and paired backslashes need an option](csv-ambiguities.md)
 
 ## Models and scoring
 
@@ -63,16 +68,24 @@ The [manual](../README.md#documentation) describes the present product.
 - [Named models and candidates](named-models.md)
 - [The penalty sweep and held-out metrics](penalty-sweep.md)
 - [The estimator in the calling process](in-process-estimator.md)
+- [The gate's inputs are stored in each version's entry](gate-inputs-in-entries.md)
+- [The gate scores the model in service exactly](gate-exact-comparison.md)
+- [The gate checks each segment's clicks](gate-segments.md)
+- [A column that turns into one new value](gate-default-values.md)
+- [Snapshots that contradict each other](gate-contradictions.md)
+- [A categorical column has a stored type](category-types.md)
+- [A missing number is replaced by its column's origin](column-origins.md)
+- [A vector's shape comes from its container, and its type from itself](vector-shapes.md)
 
 ## The leader
 
 - [The leader loop](leader-loop.md)
 - [The leader's own cost with many workers and files](leader-scale.md)
-- [The retrain queue and its storage](retrain-queue.md)
 - [Firing the schedule exactly once](schedule.md)
 - [Writes that arrive late](delayed-writes.md)
 - [Leader election](leader-election.md)
 - [The exchanges of a failover](failover-exchanges.md)
+- [One state machine for requests, schedules and publications](control-state-machine.md)
 
 ## Storage and recovery
 
@@ -85,6 +98,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [Keeping release 0.1.0's records auditable](frozen-version-1.md)
 - [Format version 3](format-version-3.md)
 - [Replicas with different releases](mixed-releases.md)
+- [The control state is stored under the archive's head](documents-under-the-head.md)
+- [Cluster identity and proven backups](cluster-identity.md)
+- [One importer for the state of earlier releases](state-importer.md)
 
 ## Transport
 
@@ -136,13 +152,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
 - [A disk that is lost while another replica rejoins stops the cluster (open)](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
-- [An emptied replica can copy a history that precedes a restore (open)](empty-replica-copies-other-history.md)
+- [An emptied replica can copy a history that precedes a restore](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
 - [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
 - [A forced recovery ended the resubmission of a rejected hour](forced-recovery-ends-resubmission-after-rejection.md)
-- [After a forced recovery, a published retrain's first id answers `failed` (open)](forced-recovery-fails-published-alias.md)
+- [After a forced recovery, a published retrain's first id answers `failed`](forced-recovery-fails-published-alias.md)
 - [After a forced recovery, a rejected retrain's first id answered `failed`](forced-recovery-fails-rejected-alias.md)
 - [A forced recovery ran a cancelled retrain while a due retrain waited](forced-recovery-ignores-copy-while-schedule-waits.md)
 - [A forced recovery discarded the archive's newer sampling rates and verdicts](forced-recovery-ignores-newer-rates.md)
@@ -159,20 +175,21 @@ The [manual](../README.md#documentation) describes the present product.
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
-- [A damaged entry was repaired from another history (partly open)](repair-takes-entry-of-other-history.md)
+- [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [`replica replace --address` keeps `etcd_listen_url` (partly open)](replica-replace-keeps-etcd-listen-url.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
-- [The stored state of a disk from before a restore replaced the current one (partly open)](schedule-copy-of-other-history-wins.md)
+- [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
+- [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
 
 ### Backups, restores and the audit
 
@@ -183,7 +200,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A backup that overlapped an expiry could not be restored](backup-during-expiry-cannot-be-restored.md)
 - [A backup held a finished due time without its publication](backup-has-firing-without-its-publication.md)
 - [A backup of candidates refused the minimum version](backup-of-candidates-refuses-minimum-version.md)
-- [A backup of a stopped or cut-off replica succeeded without the newer versions (partly open)](backup-of-stale-replica-succeeds.md)
+- [A backup of a stopped or cut-off replica succeeded without the newer versions](backup-of-stale-replica-succeeds.md)
 - [A backup without records passed, and disabled the gate](backup-omits-records-and-disables-gate.md)
 - [A backup takes the last failure from a stopped replica](backup-prefers-stopped-replica.md)
 - [A backup without the list of replicas gave no notice](backup-without-replica-list-skips-staleness-check.md)
@@ -193,7 +210,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
-- [An override is refused after a restore, or once its record has expired (open)](rebuilt-record-refuses-override.md)
+- [An override is refused after a restore, or once its record has expired](rebuilt-record-refuses-override.md)
 - [After a restore, a revert was ignored and a published due time fired again](restore-changes-revert-and-due-time.md)
 - [After a restore, hour-23 replaces the newer hour-00](restore-forgets-name-cycle.md)
 - [A restore forgot stated sampling rates, and a window then mixed rates](restore-forgets-sampling-rate.md)
@@ -211,7 +228,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restored replica briefly answered the configured schedule instead of the pause](restored-replica-answers-configured-schedule.md)
 - [A preempted retrain ended every leader's term](resumed-retrain-depends-on-expired-blob.md)
 - [After a restore, a revert deleted a stated sampling rate](revert-after-restore-forgets-sampling-rate.md)
-- [`backup --skip-damaged` of several disks copied an abandoned history (partly open)](salvage-takes-other-history.md)
+- [`backup --skip-damaged` of several disks copied an abandoned history](salvage-takes-other-history.md)
 - [A second restore lowered the published version](second-restore-lowers-published-version.md)
 - [A second restore served another model under a version that readers had](second-restore-reuses-published-version.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
@@ -225,18 +242,18 @@ The [manual](../README.md#documentation) describes the present product.
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
 - [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
 - [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
-- [Rows that left an emptied or an exactly counted shard counted twice (partly open)](emptied-shard-counts-rows-twice.md)
+- [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
 - [Two equal stale copies were trained on](equal-stale-copies.md)
 - [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
-- [Files that an outdated manifest lacked were dropped (partly open)](file-outside-manifest-is-dropped.md)
+- [Files that an outdated manifest lacked were dropped](file-outside-manifest-is-dropped.md)
 - [One hour with a cross-site copy disabled a site's checks in later hours](former-copy-holder-disables-site-checks.md)
 - [A growing copy of a 1% shard restarted the retrain](growing-copy-restarts-retrain.md)
 - [A half-written first snapshot was published (partly open)](half-written-first-snapshot-is-published.md)
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
-- [`manifest` lists a schedule's marker as a shard (open)](manifest-lists-marker-as-shard.md)
-- [A file that moved between two listings counted twice, or not at all (partly open)](moved-file-counts-twice-before-next-listing.md)
+- [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
+- [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
@@ -257,7 +274,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Reading files
 
-- [A CSV file that pandas and Spark write for different cells was read as pandas' (partly open)](ambiguous-backslash-escapes.md)
+- [A CSV file that pandas and Spark write for different cells was read as pandas'](ambiguous-backslash-escapes.md)
 - [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
@@ -289,14 +306,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
-- [Decimals that share a float64 became one category (partly open)](long-decimals-merge-into-one-category.md)
+- [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
-- [`train` refused a rare identifier as the float32 form of a frequent one (partly open)](rare-float64-id-is-refused-as-float32.md)
+- [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
@@ -304,7 +321,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
-- [`45.300` was read as a fraction beside a column of decimal commas (open)](thousands-points-beside-decimal-commas.md)
+- [`45.300` was read as a fraction beside a column of decimal commas (partly open)](thousands-points-beside-decimal-commas.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
@@ -317,30 +334,30 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Scoring and exports
 
-- [A decimal vector's categorical element got a wrong value (partly open)](decimal-vector-element-gets-wrong-category.md)
-- [The score of a vector of Python decimals depends on the other rows (open)](decimal-vector-score-depends-on-batch.md)
-- [Earlier releases score a model with inexact aliases differently (open)](earlier-readers-ignore-inexact-aliases.md)
+- [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
+- [The score of a vector of Python decimals depends on the other rows](decimal-vector-score-depends-on-batch.md)
+- [Earlier releases score a model with inexact aliases differently](earlier-readers-ignore-inexact-aliases.md)
 - [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
-- [The exports take an `np.float32` in an object column for another id (open)](exports-match-float32-object-to-identifier.md)
+- [The exports take an `np.float32` in an object column for another id (partly open)](exports-match-float32-object-to-identifier.md)
 - [The exports scored NaN for the exact text of a float16 from 1000](exports-score-exact-float16-text-as-nan.md)
-- [The text of a float16 category scored as unseen (partly open)](exports-score-float16-text-as-unseen.md)
+- [The text of a float16 category scored as unseen](exports-score-float16-text-as-unseen.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
 - [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
 - [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
-- [A float16 vector beside Python integers is truncated (open)](float16-vector-beside-integers-is-truncated.md)
-- [A float32 category above 2^24 scored as unseen in a CSV file (partly open)](float32-category-differs-in-csv.md)
+- [A float16 vector beside Python integers is truncated](float16-vector-beside-integers-is-truncated.md)
+- [A float32 category above 2^24 scored as unseen in a CSV file](float32-category-differs-in-csv.md)
 - [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
-- [Two float64 values with one float32 text became one category (open)](float64-values-share-a-float32-text.md)
+- [Two float64 values with one float32 text became one category](float64-values-share-a-float32-text.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
-- [Ordinary decimals in a vector got no alias (partly open)](ordinary-decimal-elements-get-no-alias.md)
+- [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
 - [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
@@ -348,9 +365,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
-- [A single vector of missing elements counts as several rows (open)](single-row-of-missing-elements-counts-as-rows.md)
-- [`Model` refuses a single row whose vector has decimals or booleans (open)](single-row-with-decimal-vector-is-refused.md)
-- [A no-break space in a numeric category ended the skops export (partly open)](skops-export-crashes-on-no-break-space.md)
+- [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
+- [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
+- [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
@@ -361,7 +378,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
-- [A due hour replaces the later hour that a request has published (open)](ahead-hour-is-replaced.md)
+- [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
@@ -380,27 +397,27 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
-- [A delayed request for hour-23 replaces a later request's hour-00 (open)](delayed-request-replaces-wrapped-hour.md)
+- [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
 - [A delayed request replaced a partial model after a second revert to it](delayed-request-undoes-confirmed-revert.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed revert undid a later request with `allow_older`](delayed-revert-undoes-later-allow-older.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
-- [A deleted schedule's cycle refuses a counter that skips half of it (open)](deleted-schedule-refuses-skipping-counter.md)
+- [A deleted schedule's cycle refuses a counter that skips half of it](deleted-schedule-refuses-skipping-counter.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
 - [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
 - [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
 - [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
-- [A healthy schedule reports another model's series as ignored (partly open)](healthy-schedule-reports-ignored-series.md)
+- [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
-- [A request that merges into an automatic follow-up does not renew the deadline (open)](merged-request-keeps-old-deadline.md)
-- [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
-- [The next due time replaces a promoted model with an older hour (partly open)](next-due-time-replaces-promotion.md)
+- [A request that merges into an automatic follow-up does not renew the deadline](merged-request-keeps-old-deadline.md)
+- [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
+- [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
@@ -412,9 +429,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
-- [After a revert, a request without `revision` is refused although its files are new (open)](plain-http-new-files-refused-after-revert.md)
+- [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
-- [After an upgrade, removing a model let a repeated request undo a revert (partly open)](removed-model-lets-repetition-undo-revert.md)
+- [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
 - [A running repetition undid an override](repeated-request-undoes-override.md)
 - [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)
@@ -425,16 +442,16 @@ The [manual](../README.md#documentation) describes the present product.
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
 - [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
-- [A request that followed a cancellation failed as cancelled (partly open)](repetition-after-cancellation-fails.md)
+- [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
-- [A repeated request replaces its own complete model with a partial one (open)](repetition-replaces-complete-shortened-window.md)
-- [A follow-up that gets a new id and loses coverage is not repeated (partly open)](replaced-follow-up-ends-chain.md)
+- [A repeated request replaces its own complete model with a partial one](repetition-replaces-complete-shortened-window.md)
+- [A follow-up that gets a new id and loses coverage is not repeated](replaced-follow-up-ends-chain.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
-- [A retrain that spans the upgrade can be repeated after its revert (open)](retrain-spanning-upgrade-is-repeated.md)
-- [A revert silently ended a request for corrected files (partly open)](revert-ends-corrected-request.md)
+- [A retrain that spans the upgrade can be repeated after its revert](retrain-spanning-upgrade-is-repeated.md)
+- [A revert silently ended a request for corrected files](revert-ends-corrected-request.md)
 - [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
 - [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
@@ -443,20 +460,20 @@ The [manual](../README.md#documentation) describes the present product.
 - [A schedule ignored nested date directories silently](schedule-ignores-date-directories-silently.md)
 - [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
 - [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
-- [A schedule refused patterns with a month's name (partly open)](schedule-refuses-month-names.md)
+- [A schedule refused patterns with a month's name](schedule-refuses-month-names.md)
 - [A schedule did not take keys such as `daynr` for units of time](schedule-refuses-time-key-with-suffix.md)
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
 - [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
-- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours (partly open)](schedule-skips-reused-name.md)
+- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours](schedule-skips-reused-name.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
 - [A schedule moved to another model's series](schedule-switches-to-older-series.md)
 - [A schedule took an advertiser's id for a date](schedule-takes-identifier-for-date.md)
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
-- [An id was published after its second cancellation had succeeded (partly open)](second-cancellation-is-ignored.md)
+- [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
-- [The window of `train` stopped at some date directories (partly open)](train-window-stops-at-date-directories.md)
-- [A waiting request with `allow_older` undid a later revert (partly open)](waiting-allow-older-undoes-revert.md)
+- [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
+- [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 
@@ -469,8 +486,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
-- [A revert to an expired version left a site retired (partly open)](expired-revert-keeps-site-retired.md)
-- [After a revert to an expired version, a 10-fold change of units stayed accepted (partly open)](expired-revert-keeps-tenfold-units.md)
+- [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
+- [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
 - [After a revert to an expired version, names without an order got healthy hours rejected](expired-revert-loses-baseline-of-unordered-names.md)
 - [A revert to an expired version required a site that had left the configuration](expired-revert-requires-removed-site.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
@@ -478,8 +495,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
-- [A cluster's first window of two keeps an inverted hour (open)](first-window-of-two-keeps-inverted-hour.md)
-- [An automatic follow-up keeps the verdicts of the partial retrain (open)](follow-up-keeps-partial-verdicts.md)
+- [A cluster's first window of two keeps an inverted hour](first-window-of-two-keeps-inverted-hour.md)
+- [An automatic follow-up keeps the verdicts of the partial retrain](follow-up-keeps-partial-verdicts.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
@@ -487,7 +504,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A lost Hessian hid that categories had become rare](gate-ignores-rare-categories-without-hessian.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
-- [The gate published an hour without most of its clicks after a column had left the files (partly open)](gate-publishes-bad-hour-beside-absent-column.md)
+- [The gate published an hour without most of its clicks after a column had left the files](gate-publishes-bad-hour-beside-absent-column.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)
@@ -515,13 +532,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [Sampling weights got healthy hours rejected](gate-rejects-healthy-hours-with-sampling-weights.md)
 - [The gate rejected a better hour in which a placement had no clicks](gate-rejects-hour-with-clickless-placement.md)
 - [After a retrain without the gate, every change of the offset was rejected](gate-rejects-offset-change-after-ungated-retrain.md)
-- [After an upgrade, every change of the offset was rejected (partly open)](gate-rejects-offset-change-after-upgrade.md)
+- [After an upgrade, every change of the offset was rejected](gate-rejects-offset-change-after-upgrade.md)
 - [The gate rejected an equally good replacement of a feature](gate-rejects-replaced-feature.md)
 - [A real widening of an imperfect offset was rejected (partly open)](gate-rejects-wider-imperfect-offset.md)
 - [The gate's sample followed the order of the rows](gate-sample-aliases-with-row-order.md)
 - [The model in service was scored without excluded features](gate-scores-model-in-service-without-its-features.md)
 - [The offset was not checked in a model's second hour (partly open)](gate-skips-offset-check-in-second-hour.md)
-- [The substitute for the model in service (partly open)](gate-substitute.md)
+- [The substitute for the model in service](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
 - [A holdout without clicks disabled the loss check](holdout-without-clicks-disables-loss-check.md)
@@ -548,13 +565,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
-- [A column that left the files got every later hour rejected if `features` had named it (partly open)](removed-column-rejects-every-hour.md)
+- [A column that left the files got every later hour rejected if `features` had named it](removed-column-rejects-every-hour.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
-- [After a revert to an expired version, the gate judged by the withdrawn mistake (partly open)](revert-to-expired-version-keeps-withdrawn-baseline.md)
-- [A revert to a very old version gets healthy hours rejected (open)](revert-to-old-version-loses-baseline.md)
+- [After a revert to an expired version, the gate judged by the withdrawn mistake](revert-to-expired-version-keeps-withdrawn-baseline.md)
+- [A revert to a very old version gets healthy hours rejected](revert-to-old-version-loses-baseline.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
@@ -576,12 +593,12 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade, a change of the label was rejected](upgrade-rejects-label-change.md)
 - [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [A window applied a new sampling rate to its older hours](window-applies-new-sampling-rate-to-old-hours.md)
-- [An hour with a default value in one column stays in its windows (open)](window-keeps-hour-with-default-value.md)
-- [The window of a day-first pattern took other months (partly open)](window-of-day-first-pattern-takes-other-months.md)
+- [An hour with a default value in one column stays in its windows (partly open)](window-keeps-hour-with-default-value.md)
+- [The window of a day-first pattern took other months](window-of-day-first-pattern-takes-other-months.md)
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
 - [A window did not await the only shard with clicks of its newest snapshot](window-omits-newest-click-shard.md)
-- [A window takes another advertiser's snapshots (open)](window-varies-constant-partition.md)
+- [A window takes another advertiser's snapshots](window-varies-constant-partition.md)
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
@@ -594,7 +611,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
-- [A few nulls in a timestamp column remove its slope (open)](null-in-timestamp-column-stops-publication.md)
+- [A few nulls in a timestamp column remove its slope](null-in-timestamp-column-stops-publication.md)
 - [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
 - [Scoring retries returned to one point until `max_rounds`](quantized-retries-repeat-one-point.md)
 - [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
@@ -643,7 +660,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A second model evicted a window far below the memory limit](second-model-evicts-window-below-memory-limit.md)
 - [Data that returned after a partial follow-up was never trained on](second-return-starts-no-follow-up.md)
 - [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
-- [A standby's stale copy was trained on while the primary was still listing its disk (partly open)](slow-listing-lets-stale-standby-train.md)
+- [A standby's stale copy was trained on while the primary was still listing its disk](slow-listing-lets-stale-standby-train.md)
 - [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
 - [A pause of a worker's disk cost its rows after 15 s](storage-pause-on-own-disk-drops-rows.md)
@@ -670,7 +687,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The delay alert missed a full disk](delayed-alert-misses-full-disk.md)
 - [`status` showed no problem while a replica's certificate had expired](expired-certificate-shows-no-problem.md)
 - [A file name forged a suggested command in `status`](file-name-forges-suggested-command-in-status.md)
-- [An automatic follow-up hides the failure of a request with another weight column (open)](follow-up-hides-failure-with-other-weight.md)
+- [An automatic follow-up hides the failure of a request with another weight column](follow-up-hides-failure-with-other-weight.md)
 - [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
 - [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
 - [A later request hid a late retrain](later-request-hides-late-retrain.md)
@@ -699,6 +716,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [The fault checker counted a renewal's supplements as senders of Hessians](checker-counts-supplements-in-renewal.md)
 - [A failed fault run discarded its recorded traffic](fault-suite-discards-traffic.md)
 - [Tests that were weakened after they failed](weakened-tests.md)
+- [Fault tests that changed in release 0.5.0](changed-tests-0-5.md)
+- [The old queue's tests, ported to the state machine](control-test-successors.md)
+- [The schedule's tests after the control state machine](schedule-test-successors.md)
+- [The other tests that release 0.5.0 deleted](other-test-successors.md)
 
 ## Superseded
 
@@ -712,3 +733,4 @@ The [manual](../README.md#documentation) describes the present product.
 - [The reference Hessian, and when to pool](reference-hessian.md)
 - [Verifying convergence without a pooled round](verified-convergence.md)
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
+- [The retrain queue and its storage](retrain-queue.md)

@@ -1,4 +1,4 @@
-# A due hour replaces the later hour that a request has published (open)
+# A due hour replaces the later hour that a request has published
 
 **Found by** a model that wrote none of the code, testing the order of wrapping names.
 

@@ -1,4 +1,4 @@
-# A backup of a stopped or cut-off replica succeeded without the newer versions (partly open)
+# A backup of a stopped or cut-off replica succeeded without the newer versions
 
 **Found by** a model that was fixing backups. A daily backup of a replica that had stopped exited 0, and ended at that replica's last version.
 

@@ -1,5 +1,7 @@
 # Catalogs, and the check before publication
 
+Partly superseded: in [the control state machine](control-state-machine.md), changed files start an attempt under the same retrain id.
+
 This replaces the design in [snapshot-survey.md](snapshot-survey.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # One meaning for a cell
 
+Partly superseded: new models match categories by their [stored type](category-types.md).
+
 ## Problem
 
 Training, `predict`, `Model` and the exports had three sets of rules. pandas reads the hour `07` as 7, a DECIMAL 1.00 is

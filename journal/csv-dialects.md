@@ -1,5 +1,7 @@
 # CSV dialects
 
+Partly superseded: an unproven point and paired backslashes [now need an option](csv-ambiguities.md).
+
 ## Problem
 
 One decimal separator was chosen for the whole file, so an excluded `3,17` turned another column's `1,520` into 1.52. The

@@ -1,5 +1,7 @@
 # Delayed and partial retrains
 
+Partly superseded: in [the control state machine](control-state-machine.md), a follow-up is an attempt under its retrain's id.
+
 The options were compared by reasoning, and the chosen ones are tested on the queue and on running clusters.
 
 ## A delayed retrain blocked the others

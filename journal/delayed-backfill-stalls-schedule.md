@@ -12,3 +12,5 @@
 
 **Cost.** It also supersedes such a request for a later hour. `test_next_due_time_does_not_supersede_the_request_for_a_later_hour`
 in `tests/coordinator/test_repeated_due_times.py` is the expected failure.
+
+**Closed** by [logical times](schedule-test-successors.md): a due retrain supersedes only the requests for earlier hours.

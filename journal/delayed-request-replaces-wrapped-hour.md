@@ -1,4 +1,4 @@
-# A delayed request for hour-23 replaces a later request's hour-00 (open)
+# A delayed request for hour-23 replaces a later request's hour-00
 
 **Found by** a model that wrote none of the code, testing the latest fixes to requests and backups.
 

@@ -1,5 +1,7 @@
 # Writes that arrive late
 
+Partly superseded: [the control state machine](control-state-machine.md) keeps the revisions, but has stable retrain ids and a watermark.
+
 A revert was sent to a paused follower and repeated elsewhere. A newer hour was published, the follower resumed, and the
 first copy replaced that hour. Release 0.1.0 had two defences. The client probed `/readyz` first, which only narrows the
 window, and forwarded requests named the leader's epoch, which covers a paused leader but not a paused follower.

@@ -1,4 +1,4 @@
-# A deleted schedule's cycle refuses a counter that skips half of it (open)
+# A deleted schedule's cycle refuses a counter that skips half of it
 
 **Found by** a model that wrote none of the code, reading the order of wrapping names. Another reproduced it on real processes.
 

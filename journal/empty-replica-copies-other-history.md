@@ -1,4 +1,4 @@
-# An emptied replica can copy a history that precedes a restore (open)
+# An emptied replica can copy a history that precedes a restore
 
 **Found by** a model that wrote none of the code, testing recovery procedures.
 

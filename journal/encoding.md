@@ -1,5 +1,7 @@
 # Missing values and categorical columns
 
+Partly superseded by [category types](category-types.md) and [column origins](column-origins.md).
+
 ## Problem
 
 None of four public click tables trained without a preprocessing script, which serving then had to repeat. The optimizer

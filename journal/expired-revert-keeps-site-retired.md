@@ -1,4 +1,4 @@
-# A revert to an expired version left a site retired (partly open)
+# A revert to an expired version left a site retired
 
 A model that wrote none of the code found it, testing reverts. An hour without one site was overridden by mistake and reverted. The next hour
 without that site was published.

@@ -1,4 +1,4 @@
-# After a revert to an expired version, a 10-fold change of units stayed accepted (partly open)
+# After a revert to an expired version, a 10-fold change of units stayed accepted
 
 A model that wrote none of the code found it, testing reverts. An hour with a column times 10 was overridden by mistake and reverted. The next such hour
 was published, with a tenth of the true coefficient.

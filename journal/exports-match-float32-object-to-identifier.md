@@ -1,4 +1,4 @@
-# The exports take an `np.float32` in an object column for another id
+# The exports take an `np.float32` in an object column for another id (partly open)
 
 **Found by** a model that wrote none of the code, comparing the exports with `Model`.
 

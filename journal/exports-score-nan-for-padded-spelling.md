@@ -1,4 +1,4 @@
-# The exports scored NaN for a padded spelling of a category
+# The exports scored NaN for a padded spelling of a category (partly open)
 
 **Found by.** It was the open part of [an earlier bug](exports-score-unlisted-spelling-as-unseen.md). The model that fixed it found the boolean
 case, by comparing both exports with `Model` on 180 random sets of categories.

@@ -20,3 +20,5 @@ correlated column, or from a difference between the hours' click rates. The atte
 **Not tried.** Fit the window without the suspected hour too, and use that model in place of the one in service. This needs a retrain of two fits.
 
 **Test.** `test_a_first_window_skips_an_older_hour_with_a_small_change_of_units` in `tests/verdicts/test_known_issues.py` is an expected failure.
+
+**Closed** by [the comparison of a window's snapshots](gate-contradictions.md), and that test passes.

@@ -1,4 +1,4 @@
-# An automatic follow-up hides the failure of a request with another weight column (open)
+# An automatic follow-up hides the failure of a request with another weight column
 
 **Found by** a model that wrote none of the code, testing requests. `hour-1` was published with `window=2` without one worker. A later request for the same window
 with `weight="absent"` failed, and `status` reported it. Once the worker had returned and the follow-up was published, `status` no longer did. With `window=1`,

@@ -1,4 +1,4 @@
-# An automatic follow-up keeps the verdicts of the partial retrain (open)
+# An automatic follow-up keeps the verdicts of the partial retrain
 
 **Found by** a model that wrote none of the code, testing windows.
 

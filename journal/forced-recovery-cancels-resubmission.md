@@ -14,3 +14,5 @@ under another id is not recognized. If it is unfinished at the recovery, the can
 expected failure for the open case.
 
 **Cost.** A backup made while the resubmission is queued lacks the earlier cancellation. No format changes.
+
+**Closed** by [storing the control state under the head](documents-under-the-head.md): a forced recovery continues with one whole state, and merges none.

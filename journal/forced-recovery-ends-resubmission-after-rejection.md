@@ -17,3 +17,5 @@ A failed retrain that is runnable in the recovered data runs again, as `test_run
 `test_unlisted_id_resolves_to_the_rejection_of_a_deleted_snapshot` is that expected failure.
 A failed retrain also runs again if nobody resubmitted it, and even if it was cancelled after its failure, as in earlier releases.
 `test_failed_retrain_that_was_then_cancelled_does_not_run_again` is that expected failure.
+
+**Closed** by [storing the control state under the head](documents-under-the-head.md): a forced recovery continues with one whole state, and merges none.

@@ -26,3 +26,5 @@ cancellation of a candidate, one that another outcome of the model followed, and
 ## Cost
 
 One stored field with a default, which is empty except during a recovery. The time was not measured.
+
+**Closed** by [storing the control state under the head](documents-under-the-head.md): a forced recovery continues with one whole state, and merges none.

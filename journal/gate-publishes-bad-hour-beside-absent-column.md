@@ -1,4 +1,4 @@
-# The gate published an hour without most of its clicks after a column had left the files (partly open)
+# The gate published an hour without most of its clicks after a column had left the files
 
 **Found by** a model that wrote none of the code, testing the gate. The stored Hessian was corrupt, or a revert had returned to an expired version. The next hour
 lacked a column with a mean of 15 and 90% of its clicks, and was published, 41% worse.

@@ -13,3 +13,5 @@ they were perfectly correlated, which [missed a rare flag](gate-publishes-flag-e
 
 **Cost.** After the loss of the Hessian on every replica, even a harmless exclusion needs an override, or one published retrain before it.
 That case of `test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt` is an expected failure.
+
+**Closed** by [scoring the model in service exactly](gate-exact-comparison.md), which needs no stored Hessian.

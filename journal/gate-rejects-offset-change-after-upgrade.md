@@ -1,4 +1,4 @@
-# After an upgrade, every change of the offset was rejected (partly open)
+# After an upgrade, every change of the offset was rejected
 
 A model that wrote none of the code found it, testing the latest changes to the release gate. An equally good model that moved or renamed
 the offset "cannot be compared" in the first retrain after an upgrade. So did one whose offset had a mean of -12.

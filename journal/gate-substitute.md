@@ -1,4 +1,4 @@
-# The substitute for the model in service (partly open)
+# The substitute for the model in service
 
 Workers load only a retrain's own features, so they cannot always score the model in service. The gate used to set the other
 coefficients to 0, and to correct for that with a different estimate for each kind of change. Now there is one rule: workers score the

@@ -1,4 +1,4 @@
-# A healthy schedule reports another model's series as ignored (partly open)
+# A healthy schedule reports another model's series as ignored
 
 **Found by** a model that wrote none of the code, testing the report of [renamed snapshots](schedule-ignores-renamed-snapshots.md).
 

@@ -1,5 +1,7 @@
 # The leader loop
 
+Partly superseded: [the control state machine](control-state-machine.md) is the only writer of the queue, which is [stored under the archive's head](documents-under-the-head.md).
+
 Measurements: one 32-core virtual machine shared with other jobs (load average 38 to 90), loopback, etcd 3.4.23.
 
 ## Who writes

@@ -11,3 +11,5 @@
 **Test.** `test_masked_element_is_missing` in `tests/data/test_vectors.py`.
 
 **Cost.** One copy of a masked array. A list of masked boolean rows is refused if one has no masked element, which is the expected failure `test_masked_boolean_rows_are_scored`.
+
+**Closed** by [taking a vector's type from itself](vector-shapes.md), and `test_masked_boolean_rows_are_scored` passes.

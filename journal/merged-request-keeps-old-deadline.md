@@ -1,4 +1,4 @@
-# A request that merges into an automatic follow-up does not renew the deadline (open)
+# A request that merges into an automatic follow-up does not renew the deadline
 
 **Found by** a model that wrote none of the code, testing requests. With `deadline_seconds = 30`, a model was published without two workers. One returned, and the
 request was repeated after 21 s, while the automatic follow-up was unfinished. The other was restarted after 34 s, and the partial model was still in service 25 s later.

@@ -1,4 +1,4 @@
-# A request for hour-00 is refused as older than hour-23 (open)
+# A request for hour-00 is refused as older than hour-23
 
 **Found by** a model that wrote none of the code, testing the latest fixes to requests and backups.
 

@@ -1,4 +1,4 @@
-# The next due time replaces a promoted model with an older hour (partly open)
+# The next due time replaces a promoted model with an older hour
 
 **Found by** a model that wrote none of the code, testing the fix for [promotions](late-scheduled-hour-replaces-promotion.md).
 

@@ -1,4 +1,4 @@
-# After a revert, a request without `revision` is refused although its files are new (open)
+# After a revert, a request without `revision` is refused although its files are new
 
 **Found by** a model that wrote none of the code, comparing this release with 0.3.0.
 

@@ -1,4 +1,4 @@
-# An override is refused after a restore, or once its record has expired (open)
+# An override is refused after a restore, or once its record has expired
 
 **Found by** a model that wrote none of the code, testing recovery. With `hour-1` in service, a request for `hour-0` with `allow_older` was rejected. After a restore,
 or after 100 further retrains had finished, its override was refused as older than `hour-1`. After those 100, so was the override of a rejected rewrite of `hour-1`,
@@ -13,3 +13,5 @@ reported it, and the gate accepted the next hour with the same click rate. Repea
 **Not built.** Storing both fields changes the format of the version log, and the revisions from before a restore are not comparable with later ones.
 
 **Test.** `test_last_request_can_be_overridden` in `tests/history/test_rebuilt_overrides.py` has three expected failures, which also check the workaround, and three controls.
+
+**Closed** by [the control state machine](control-state-machine.md). All six cases of that test pass.

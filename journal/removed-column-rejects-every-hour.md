@@ -1,4 +1,4 @@
-# A column that left the files got every later hour rejected if `features` had named it (partly open)
+# A column that left the files got every later hour rejected if `features` had named it
 
 **Found by** a model that wrote none of the code, comparing this release with 0.3.0. The column `score` left the files, so
 `--features a,b,score` became an input error. With `--features a,b`, the gate rejected that hour and each later one: "the settings

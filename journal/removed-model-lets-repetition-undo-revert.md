@@ -1,4 +1,4 @@
-# After an upgrade, removing a model let a repeated request undo a revert (partly open)
+# After an upgrade, removing a model let a repeated request undo a revert
 
 **Found by** a model that wrote none of the code, testing requests.
 

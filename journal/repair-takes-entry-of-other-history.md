@@ -1,4 +1,4 @@
-# A damaged entry was repaired from another history (partly open)
+# A damaged entry was repaired from another history
 
 **Found by** a model that wrote none of the code, testing recovery procedures.
 

@@ -1,4 +1,4 @@
-# A request that followed a cancellation failed as cancelled (partly open)
+# A request that followed a cancellation failed as cancelled
 
 **Found by** a model that wrote none of the code, testing requests on real processes.
 

@@ -1,4 +1,4 @@
-# A repeated request replaces its own complete model with a partial one (open)
+# A repeated request replaces its own complete model with a partial one
 
 **Found by** a model that wrote none of the code, testing follow-ups.
 

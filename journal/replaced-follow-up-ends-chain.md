@@ -1,4 +1,4 @@
-# A follow-up that gets a new id and loses coverage is not repeated (partly open)
+# A follow-up that gets a new id and loses coverage is not repeated
 
 **Found by** a model that wrote none of the code, testing follow-ups. A window of 2 was published with a coverage of 97%. A worker with 6% of the rows then stopped,
 and a file of the older hour was corrected. The automatic follow-up continued under a new id, and failed with a coverage of 91%. All workers returned, but nothing

@@ -1,5 +1,7 @@
 # The retrain queue and its storage
 
+Superseded by [the control state machine](control-state-machine.md), whose state is [stored under the archive's head](documents-under-the-head.md).
+
 ## Keeping the store flat without losing idempotence
 
 A manifest of 4,000 shards costs about 100 KiB of etcd per retrain even when compressed (the slope of the database

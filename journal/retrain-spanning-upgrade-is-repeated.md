@@ -1,4 +1,4 @@
-# A retrain that spans the upgrade can be repeated after its revert (open)
+# A retrain that spans the upgrade can be repeated after its revert
 
 **Found by** a model that wrote none of the code, testing upgrades.
 

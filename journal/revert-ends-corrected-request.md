@@ -1,4 +1,4 @@
-# A revert silently ended a request for corrected files (partly open)
+# A revert silently ended a request for corrected files
 
 **Found by** a model that wrote none of the code, testing requests and follow-ups on real processes.
 

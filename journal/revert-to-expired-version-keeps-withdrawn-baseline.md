@@ -1,4 +1,4 @@
-# After a revert to an expired version, the gate judged by the withdrawn mistake (partly open)
+# After a revert to an expired version, the gate judged by the withdrawn mistake
 
 **Found by** a model that wrote none of the code, testing the operator's tools. A model with another label, or with a column in wrong units, was
 reverted after the earlier version's checkpoint had expired. The next faulty hour was published, and the healthy one after it rejected.

@@ -1,4 +1,4 @@
-# A revert to a very old version gets healthy hours rejected (open)
+# A revert to a very old version gets healthy hours rejected
 
 A model that wrote none of the code found it, testing reverts. After 740 healthy hours and a revert to the third, each hour was rejected
 until an override, which the message names.

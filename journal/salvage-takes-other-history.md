@@ -1,4 +1,4 @@
-# `backup --skip-damaged` of several disks copied an abandoned history (partly open)
+# `backup --skip-damaged` of several disks copied an abandoned history
 
 **Found by** a model that wrote none of the code, testing recovery procedures.
 

@@ -1,4 +1,4 @@
-# The stored state of a disk from before a restore replaced the current one (partly open)
+# The stored state of a disk from before a restore replaced the current one
 
 **Found by** a model that wrote none of the code, testing [the save count](stale-schedule-copy-replaces-newer.md).
 

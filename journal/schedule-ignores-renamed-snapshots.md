@@ -20,3 +20,5 @@ after it cover the problem and its remedy.
 **Cost.** A rename needs an operator. One during which both forms are written for a while is reported only once retention has deleted
 that overlap. If the root has one snapshot of the followed form, its cadence is unknown, so any series that began later is reported.
 An idle due time reads up to 96 markers for each form (not measured).
+
+**Still open**, and `status` no longer reports it: a schedule [follows one pattern](snapshot-patterns.md), and infers no rename. `test_schedule_follows_one_pattern` replaces the expected failure.

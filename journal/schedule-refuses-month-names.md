@@ -1,4 +1,4 @@
-# A schedule refused patterns with a month's name (partly open)
+# A schedule refused patterns with a month's name
 
 **Found by** a model that wrote none of the code, testing [the check of patterns](window-of-day-first-pattern-takes-other-months.md).
 A window with `%d-%b-%Y` or `%b-%d-%Y` was refused, although it had taken the right days before.

@@ -1,4 +1,4 @@
-# A schedule skipped new files under a reverted name, and resubmitted other reverted hours (partly open)
+# A schedule skipped new files under a reverted name, and resubmitted other reverted hours
 
 **Found by** a model that wrote none of the code, testing [the earlier fix](schedule-resubmits-reverted-hour.md).
 

@@ -15,3 +15,5 @@ so is a first shard whose siblings do not exist yet.
 
 **Open.** `status` does not report an ignored marker such as `2027/03/01/06/_SUCCESS` if two later directories exist without one, because the search takes two names
 at each level. No fix was tried. The same file has an expected failure.
+
+**Closed** by [snapshot patterns](snapshot-patterns.md): discovery finds that marker.

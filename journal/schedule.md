@@ -1,5 +1,7 @@
 # Firing the schedule exactly once
 
+Partly superseded: [snapshot patterns](snapshot-patterns.md) now order and discover snapshots, and [the control state machine](control-state-machine.md) fires the schedule.
+
 The due time is stored in the transaction that queues its retrain, so a failover can neither lose nor repeat a firing.
 What remained was what to store, given that successive leaders' clocks differ. The options were compared by reasoning;
 `test_each_due_time_fires_once_across_restarts_and_clock_jumps` checks the chosen one.

@@ -1,4 +1,4 @@
-# An id was published after its second cancellation had succeeded (partly open)
+# An id was published after its second cancellation had succeeded
 
 **Found by** a model that wrote none of the code, testing requests on real processes.
 

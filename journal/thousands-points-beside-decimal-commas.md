@@ -1,4 +1,4 @@
-# `45.300` was read as a fraction beside a column of decimal commas
+# `45.300` was read as a fraction beside a column of decimal commas (partly open)
 
 ## Found
 

@@ -1,4 +1,4 @@
-# The window of `train` stopped at some date directories (partly open)
+# The window of `train` stopped at some date directories
 
 **Found by** a model that wrote none of the code, testing [the fix for ids](train-window-reads-another-advertiser.md). The window no longer continued beyond
 `year=2027/mth=03/day=02`, `year=2027/wk=13`, `period=202703`, `run_id=20270301`, `partition_0=2027/partition_1=03` or the week `202713`. `train` exited 0 and reported the shorter window.

@@ -1,5 +1,7 @@
 # A verdict belongs to a snapshot
 
+Partly superseded: the baseline is now [stored in each version's entry](gate-inputs-in-entries.md), and a first window's [tie is rejected](gate-contradictions.md).
+
 ## The problem
 
 Release 0.2.0 judged a retrain: its newest hour's click rate and its whole window's entropy, against the last published

@@ -1,5 +1,7 @@
 # The version log: a hash chain in files, with one key in the store
 
+Extended: the control state is now also [stored under the archive's head](documents-under-the-head.md), which has a [cluster id](cluster-identity.md).
+
 ## Problem
 
 Models are kept indefinitely, and etcd must stay flat. A version's model and summary measure 18 kB at 1,000 workers and

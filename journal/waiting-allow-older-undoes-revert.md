@@ -1,4 +1,4 @@
-# A waiting request with `allow_older` undid a later revert (partly open)
+# A waiting request with `allow_older` undid a later revert
 
 **Found by** a model that wrote none of the code, testing requests on real processes.
 

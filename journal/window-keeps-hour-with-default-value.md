@@ -1,4 +1,4 @@
-# An hour with a default value in one column stays in its windows
+# An hour with a default value in one column stays in its windows (partly open)
 
 A model that wrote none of the code found it, testing the release gate. With `window = 4`, a counter was -99 in every row of one hour.
 Its coefficient fell from 0.45 to 0.0003, and the next three healthy hours published models that were 6.3% worse. A temperature in

@@ -1,4 +1,4 @@
-# The window of a day-first pattern took other months (partly open)
+# The window of a day-first pattern took other months
 
 **Found by** a model that wrote none of the code, testing connectors. With `snapshot_pattern = "%d-%m-%Y"`, the window of `08-01-2027` was `07-12-2026` and `07-11-2026`.
 

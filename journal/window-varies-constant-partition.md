@@ -1,4 +1,4 @@
-# A window takes another advertiser's snapshots (open)
+# A window takes another advertiser's snapshots
 
 **Found by** models that wrote none of the code, testing schedules and windows.
 
