@@ -4,7 +4,7 @@ A reviewer who wrote none of the changes compared the fault tests, their checker
 
 | Change | Verdict | Repair |
 |---|---|---|
-| `check_fencing`, unchanged | Wrong: a follow-up has its retrain's id, so its requests under a new leader made every round of the partial model look stale | A request is exempt only if its attempt follows one that ended with missing data. Comparing only equal attempts would miss a stale commit after a revert |
+| `check_fencing`, unchanged | Wrong: a follow-up has its retrain's id, so its requests under a new leader made every round of the partial model look stale | A request is exempt only if its attempt follows one that ended with missing data. Comparing only equal attempts would miss a stale commit after a revert. `test_p1_follow_up_under_a_new_leader_has_rounds_of_its_own` runs the case |
 | `_check_outcomes`, `_check_sequence` | Required by stable ids, but any publication could follow a partial one | A follow-up must not lower the coverage |
 | The breakpoints in `stages.py` | As strict: they still stop in a version's commit. No staged fault stops in a commit without a version | |
 | `training_data.py`, `recomputation.py` | Required by column origins, with the same tolerances | |

@@ -18,6 +18,22 @@ def test_p1_round_combines_only_its_own_contributions_once_each(tmp_path):
     assert result.findings.counts["leader changes"] >= 1
 
 
+def test_p1_follow_up_under_a_new_leader_has_rounds_of_its_own(tmp_path):
+    async def return_worker_after_failover(trial):
+        async with faults.kill_node(trial.cluster, SHARDS[4]):
+            partial = await trial.clients.run_retrain()
+            async with faults.kill_node(trial.cluster, await trial.clients.find_leader()):
+                pass
+        await trial.wait_for_status(
+            partial["id"], lambda status: status["state"] == "published" and status["version"] > partial["version"]
+        )
+        await trial.clients.wait_for_retrain(partial["id"])
+
+    counts = run_passing_trial(tmp_path, return_worker_after_failover).findings.counts
+    assert counts["leader changes"] >= 1
+    assert counts["published models"] > counts["published models with missing shards"] == 1
+
+
 def test_p2_version_is_saved_only_on_a_majority(tmp_path):
     result = run_passing_trial(tmp_path, scenarios.lose_leader_disk_after_isolated_commit)
     assert result.findings.counts["leader changes"] >= 1
