@@ -2,8 +2,8 @@
 
 import pytest
 
-from detnewton.verdicts.ledger import Verdict
 from detnewton.control.commands import SkipSnapshots
+from detnewton.verdicts.ledger import Verdict
 from tests.control.storage_world import REJECTED, StorageWorld, for_each_file_change, publish_hours
 
 
