@@ -8,6 +8,7 @@ from detnewton.control import commands
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.state import ModelRecord
 from detnewton.errors import InputError
+from detnewton.formats.reports import RetrainState
 from tests.control.world import World
 from tests.support.deployment import run_deployment
 from tests.support.known_issues import check_expectation, expect_known_issue
@@ -61,3 +62,21 @@ def test_logical_time_beyond_the_calendar_is_an_input_error():
     with suppress(InputError):
         snapshot, _ = resolve_snapshot(ModelRecord(), "hour-01", (), "hour-%H", 1_800_000_000_000)
     check_expectation(snapshot is None, snapshot)
+
+
+@expect_known_issue("a retry with a later logical_time waits for new files, although these were never published")
+def test_failed_snapshot_is_trained_under_a_later_logical_time():
+    world = World()
+    world.write_files("latest")
+    assert world.submit("latest", time=1000) and world.finish(RetrainState.FAILED)
+    attempt = world.get_attempt(world.submit("latest", time=1060))
+    check_expectation(attempt.state is RetrainState.RUNNING, attempt.reason)
+
+
+@expect_known_issue("the earlier series can publish until a second snapshot of the new one is in service")
+def test_late_request_does_not_undo_a_change_of_series():
+    world = World()
+    world.write_files("dt=2027-01-07")
+    assert world.submit("hour-1") and world.finish()
+    assert world.submit("dt=2027-01-07", allows_older=True) and world.finish()
+    check_expectation(not world.submit("hour-2"), world.state.list_unfinished())
