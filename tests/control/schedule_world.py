@@ -38,13 +38,14 @@ class ScheduleWorld(World):
         settings = ScheduleSettings(enabled=True, **fields) if pattern else None
         self.apply(commands.SetSchedule(DEFAULT_MODEL, settings, revision=self.state.revision))
 
-    def fire_due_time(self, hour, writes_files=True):
+    def fire_due_time(self, hour, writes_files=True, listing_seconds=0):
         """Return the id of the retrain that is due at `hour`."""
         self.now = compute_unix_time(hour)
         request = find_due_retrain(self.state, CONFIG, DEFAULT_MODEL, None, self.now).request
         if writes_files:
             self.write_files(request.snapshot.name)
-        listed = DueListing(request.compute_id(), self.list_files(request.snapshot.name))
+        listed = DueListing(request.compute_id(), self.list_files(request.snapshot.name), started_at=self.now)
+        self.now += listing_seconds
         self.apply(due_listings={DEFAULT_MODEL: listed})
         return listed.retrain_id
 

@@ -91,3 +91,10 @@ def test_schedule_follows_a_renamed_counter_after_allow_older_and_a_pattern_for_
         assert world.run_schedule(advances=True) and world.finish() and world.set_schedule(True)
         assert world.get_served_snapshot() == f"hour-{hour}"
     assert get_followed_pattern(world.state, ScheduleSettings(), "default") == "hour-%N"
+
+
+def test_due_time_fires_if_its_listing_outlasts_the_interval():
+    world = ScheduleWorld()
+    for hour in (1, 2):
+        retrain_id = world.fire_due_time(hour, listing_seconds=3600)
+        assert world.get_running_id() == retrain_id

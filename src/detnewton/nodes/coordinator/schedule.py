@@ -72,7 +72,8 @@ class ScheduleRunner:
             if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
                 await self._discover_snapshot(settings, now)
             if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
-                listed = DueListing(due.request.compute_id(), await observe_listing(term, due.request), self._discovery)
+                listing = await observe_listing(term, due.request)
+                listed = DueListing(due.request.compute_id(), listing, self._discovery, started_at=now)
                 await term.execute_plan(Observations(due_listings={name: listed}))
                 if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
