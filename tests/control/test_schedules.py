@@ -97,4 +97,4 @@ def test_due_time_fires_if_its_listing_outlasts_the_interval():
     world = ScheduleWorld()
     for hour in (1, 2):
         retrain_id = world.fire_due_time(hour, listing_seconds=3600)
-        assert world.get_running_id() == retrain_id
+        assert [retrain.id for retrain in world.state.list_running()] == [retrain_id]
