@@ -55,26 +55,30 @@ def run_pattern_mode(session: Session) -> None:
 
 
 def run_newest_snapshot_mode(session: Session) -> None:
-    """Without a pattern, the schedule takes the newest complete snapshot of the series that is in service."""
+    """Without a pattern, the schedule takes the newest complete snapshot of its last series."""
     operator = session.operator
-    snapshots = [Snapshot(f"next-{hour}", session.seed, hour, ROW_COUNTS) for hour in (1, 2, 3)]
+    snapshots = [Snapshot(f"next-{hour}", session.seed, hour, ROW_COUNTS) for hour in range(4)]
     for snapshot in snapshots:
         session.write_snapshot(snapshot)
     session.write_snapshot(Snapshot("rerun-9", session.seed, 0, ROW_COUNTS))
-    marker_path = session.data_directory / "next-3" / "_SUCCESS"
-    marker_path.unlink()
+    marker_paths = {name: session.data_directory / name / "_SUCCESS" for name in ("next-2", "next-3")}
+    for marker_path in marker_paths.values():
+        marker_path.unlink()
     operator.send("DELETE", "/v1/schedule").expect("documented_api")
     # Nothing orders the new series against the previous one, so its first snapshot needs `allow_older`.
     created = operator.send_with_revision("POST", "/v1/retrains", snapshots[0].build_request(allow_older=True))
     retrain_id = created.expect("documented_api").answer.get("id")
     operator.wait_for_state(retrain_id).expect("valid_hours_published", state="published")
+    # One firing with a pattern changes the series that the schedule follows.
     settings = {"enabled": True, "interval_seconds": 1}
+    operator.send("PUT", "/v1/schedule", settings | {"snapshot_pattern": "next-%N"}).expect("documented_api")
+    wait_until(lambda: operator.send("GET", "/v1/schedule").answer["last_snapshot"] == "next-1", 60)
     operator.send("PUT", "/v1/schedule", settings).expect("documented_api")
-    for name in ("next-2", "next-3"):
+    for name, marker_path in marker_paths.items():
+        marker_path.touch()
         wait_until(lambda name=name: operator.send("GET", "/v1/models/published").answer["snapshot"] == name, 60)
         time.sleep(3)
         operator.send("GET", "/v1/models/published").expect("schedule_takes_newest", snapshot=name)
-        marker_path.touch()
 
 
 def run_schedule(session: Session) -> None:
