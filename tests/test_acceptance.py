@@ -73,6 +73,9 @@ def generate_altered_records(original):
     first_model = select_answers(original, f"/v1/models/{first}")[0]
     weighted_round = next(read for read in select_answers(original, r"/v1/rounds/\d+") if read.answer["weights"])
     second_submission = select_answers(original, "/v1/retrains")[2]
+    partial_statuses = select_answers(original, r"/v1/retrains/\w+", version=partial)
+    follow_up_id = partial_statuses[0].answer["id"]
+    follow_ups = select_answers(original, r"/v1/retrains/\w+", follow_up_id=follow_up_id, state="published")
     all_shards = original.snapshots["hour-0"].shard_names
     outage = [Fault("kill", "replica", name, name, last_published.start - 1) for name in original.replicas[1:]]
     [window] = original.schedule_windows
@@ -112,6 +115,8 @@ def generate_altered_records(original):
         ("outcomes_final", lambda r: alter_exchanges(r, [last_status], status=404)),
         ("submissions_idempotent", lambda r: alter_answers(r, [second_submission], lambda _: {"id": "other"})),
         ("published_once", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
+        ("published_once", lambda r: alter_models(r, follow_ups[0].answer["version"], lambda _: {"coverage": 0.9})),
+        ("published_once", lambda r: alter_answers(r, partial_statuses, lambda _: {"attempt": 99})),
         ("outcomes_final", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(replace(window, is_enabled=False))),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(window_without_retrain)),

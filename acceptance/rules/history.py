@@ -35,6 +35,9 @@ class History:
         self.statuses_by_id: dict[str, list[tuple[Exchange, Json]]] = defaultdict(list)
         for exchange, status in self.statuses:
             self.statuses_by_id[status["id"]].append((exchange, status))
+        # An expired retrain has no settings, and reports attempt 1.
+        published = (status for _, status in self.statuses if status["state"] == "published" and status["settings"])
+        self.published_attempts = {status["version"]: status["attempt"] for status in published}
         self.trained_models = [exchange.answer for exchange in record.exchanges if exchange.path == "model"]
 
     def select(self, method: str, path_pattern: str, statuses: tuple[int | None, ...] = (200,)) -> list[Exchange]:

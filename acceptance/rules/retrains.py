@@ -1,5 +1,6 @@
 """Retrains, publications, the release gate and the schedule."""
 
+import itertools
 import json
 from collections import Counter, defaultdict
 
@@ -31,10 +32,17 @@ def check_publications(history: History) -> Checks:
             yield model["converged"] and is_valid_hour, entry
 
 
+def is_follow_up(history: History, partial: Json, model: Json) -> bool:
+    """Return whether `model` is of a later attempt than `partial`, which has missing shards, and covers no less."""
+    attempts = [history.published_attempts.get(item["version"]) for item in (partial, model)]
+    is_later = partial["version"] < model["version"] and (None in attempts or attempts[0] < attempts[1])
+    return is_later and bool(partial["missing_shards"]) and model["coverage"] >= partial["coverage"]
+
+
 def check_single_publication(history: History) -> Checks:
     """A published retrain has one published round, and any other has none unless it was overridden.
 
-    Only a follow-up adds one. It is a further attempt of a retrain whose last published model has missing shards.
+    Only a follow-up adds one. See `is_follow_up`.
     """
     published_models: dict[str, list[Json]] = defaultdict(list)
     for version, entry in sorted(history.entries.items()):
@@ -45,10 +53,11 @@ def check_single_publication(history: History) -> Checks:
         is_overridden = history.select("POST", f"/v1/retrains/{retrain_id}/override", (200, 503, None))
         models = published_models[retrain_id]
         if status["state"] == "published" and not is_overridden:
-            holds, replaced_models = bool(models) and models[-1]["version"] == status["version"], models[:-1]
+            holds = bool(models) and models[-1]["version"] == status["version"]
         else:
-            holds, replaced_models = not models or status.get("follow_up_id") == retrain_id, models
-        holds &= all(model["missing_shards"] for model in replaced_models) and len(models) <= start_counts[retrain_id]
+            holds = not models or (status.get("follow_up_id") == retrain_id and bool(models[-1]["missing_shards"]))
+        holds &= len(models) <= start_counts[retrain_id]
+        holds &= all(is_follow_up(history, *pair) for pair in itertools.pairwise(models))
         yield holds, f"{retrain_id} is {status['state']}, published {len(models)}x"
 
 
@@ -65,16 +74,16 @@ def check_outcomes(history: History) -> Checks:
     for retrain_id, statuses in history.statuses_by_id.items():
         publications = [(exchange, status) for exchange, status in statuses if status["state"] == "published"]
         timeline = VersionTimeline((exchange.end, status["version"]) for exchange, status in publications)
-        attempts = {status["version"]: status["attempt"] for _, status in reversed(publications)}
         for exchange, status in statuses:
             if not (version := timeline.get_version_before(exchange.start)):
                 continue
+            model = history.models[version]
             if status["state"] == "published":
-                is_unchanged, is_follow_up = status["version"] == version, status["version"] > version
+                holds = status["version"] == version or is_follow_up(history, model, history.models[status["version"]])
             else:
-                is_unchanged = False
-                is_follow_up = status.get("follow_up_id") == retrain_id and status["attempt"] > attempts[version]
-            yield is_unchanged or (is_follow_up and bool(history.models[version]["missing_shards"])), exchange
+                holds = status.get("follow_up_id") == retrain_id and bool(model["missing_shards"])
+                holds &= status["attempt"] > history.published_attempts.get(version, 1)
+            yield holds, exchange
 
 
 def check_idempotency(history: History) -> Checks:
