@@ -52,3 +52,13 @@ did not expect a due time to fire again after a pause had ended its retrain.
   ended the pause of its configured schedule. A declared time took the scale of the model in service, so a timestamp counted as hour 1,577,836,800: that was an
   inference again. Only scheduled attempts waited for a recurring name's new files, so a retry could undo a revert. And a running attempt whose files
   returned to those of the earlier time neither restarted nor waited, which made the leader spin.
+- Its worst find was a regression. A request for a running retrain was merged into it, on the assumption that the attempt notices changed files by itself. It
+  lists them only after a round with new rows, so a later correction was acknowledged and never trained. A merged request now replaces the attempt if its digest differs,
+  and in any case makes the last round list the files again.
+- The first fix for recurring names made any request wait for files that differ from the last listed ones, also after a failure. Only scheduled or published files count now.
+
+## Size
+
+The aim was half of the 4,716 lines that were replaced, and it is missed. `nodes/coordinator` fell from 7,897 lines to about 4,550, but `control` has about 2,350,
+the importer 800 and the snapshot patterns 400, so the total is unchanged. The documented rules for delayed writes, sampling rates and yielding were all kept, and
+patterns, deletion and shard registrations are new. What fell is the number of modules that write the state, from nine to one.

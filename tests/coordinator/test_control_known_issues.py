@@ -64,7 +64,6 @@ def test_logical_time_beyond_the_calendar_is_an_input_error():
     check_expectation(snapshot is None, snapshot)
 
 
-@expect_known_issue("a retry with a later logical_time waits for new files, although these were never published")
 def test_failed_snapshot_is_trained_under_a_later_logical_time():
     world = World()
     world.write_files("latest")

@@ -71,7 +71,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if (result := retrain.result) and not result.shard_errors:
         draft.update_attempt(retrain.id, is_follow_up=listing != result.files and listing.has_same_keys(result.files))
-    if is_recorded:
+    if is_recorded and attempt.origin is Origin.SCHEDULE:
         draft.update_snapshot(request.model, request.snapshot.name, key=listing.snapshot_key)
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:
         _supersede_retrains(draft, retrain)

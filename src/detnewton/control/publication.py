@@ -192,6 +192,8 @@ def _replace_publication(
     )
     if (record := model.snapshots.get(name)) is None or record.time is None:
         draft.update_snapshot(model_name, name, time=time)
+    if record and record.time == time and publication.snapshot_key:
+        draft.update_snapshot(model_name, name, key=publication.snapshot_key)
     if record and record.verdict and publication.snapshot_key in ("", record.verdict.key):
         draft.update_snapshot(model_name, name, verdict=None)
 

@@ -177,7 +177,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
 
     time: LogicalTime | None = None
     key: str = ""
-    """The `FileSet.snapshot_key` that was last listed."""
+    """The `FileSet.snapshot_key` that was last scheduled or published."""
     previous_key: str = ""
     """If the name has recurred: the `key` of its previous time."""
     sampling: Sampling | None = None
