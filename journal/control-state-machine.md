@@ -57,6 +57,9 @@ did not expect a due time to fire again after a pause had ended its retrain.
   and in any case makes the last round list the files again.
 - The first fix for recurring names made any request wait for files that differ from the last listed ones, also after a failure. Only scheduled or published files count now.
 
+- After a one-off `backfill`, the series must continue without a permission. Allowing that after any other name let a late job of an abandoned series replace
+  its successor. A name with a time of its own now begins a new series, unless it only adds a suffix to a counter.
+
 ## Size
 
 The aim was half of the 4,716 lines that were replaced, and it is missed. `nodes/coordinator` fell from 7,897 lines to about 4,550, but `control` has about 2,350,

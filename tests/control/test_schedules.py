@@ -41,7 +41,7 @@ def test_scheduled_retrain_supersedes_that_of_the_previous_pattern(patterns, lag
 
 
 @pytest.mark.parametrize("state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
-@pytest.mark.parametrize("name", ["backfill", "hour-1-fixed", "2027-01-08"])
+@pytest.mark.parametrize("name", ["backfill", "hour-1-fixed"])
 def test_series_continues_after_a_snapshot_with_another_form_of_name(name, state):
     world = ScheduleWorld("hour-%N")
     world.write_files("hour-1")

@@ -72,7 +72,6 @@ def test_failed_snapshot_is_trained_under_a_later_logical_time():
     check_expectation(attempt.state is RetrainState.RUNNING, attempt.reason)
 
 
-@expect_known_issue("the earlier series can publish until a second snapshot of the new one is in service")
 def test_late_request_does_not_undo_a_change_of_series():
     world = World()
     world.write_files("dt=2027-01-07")

@@ -27,16 +27,14 @@ def describe_order_conflict(snapshot: SnapshotId, other: SnapshotId) -> str | No
 
 
 def continues_series(model: ModelRecord, snapshot: SnapshotId) -> bool:
-    """Return whether `snapshot` is the next of a series that the decision for the model in service has interrupted.
+    """Return whether `snapshot` is the next of the model's series, and the one in service has not begun another.
 
-    Once a retrain has followed that decision, or a revert has confirmed the new series, the earlier one has ended.
+    That is one without a time, or a variant of a counter's name, such as `hour-3-fixed`.
     """
-    time, served = snapshot.time, model.publication
-    if time is None or served is None or served.request_revision > model.decision_revision:
+    time, served_time = snapshot.time, model.publication.snapshot.time if model.publication else None
+    if time is None or (served_time and not (time.scale and served_time.scale.startswith(time.scale))):
         return False
-    served_time = served.snapshot.time
-    is_reverted = served_time is not None and served_time.value < model.newest_times[served_time.scale]
-    return not is_reverted and time.value > model.newest_times.get(time.scale, time.value)
+    return time.value > model.newest_times.get(time.scale, time.value)
 
 
 def describe_rollback(model: ModelRecord, snapshot: SnapshotId) -> str | None:
