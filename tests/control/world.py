@@ -191,7 +191,7 @@ class World:
         """Revert to, override or promote the converged version at `index`."""
         if not -len(self.trained) <= index < len(self.trained):
             return False
-        source, decisions = self.trained[index], commands.Decision
+        source, decisions = self.trained[index], commands.OperatorDecision
         decision = {RetrainState.REJECTED: decisions.OVERRIDE, RetrainState.CANDIDATE: decisions.PROMOTION}
         command = commands.PublishVersion(decision.get(source.state, decisions.REVERT), source, source.version, 0)
         return self.send(command, **options)

@@ -2,6 +2,7 @@ import pytest
 
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.peer import PeerArchive
 
 
@@ -9,7 +10,8 @@ async def test_replica_acknowledges_no_upload_for_the_former_owner_of_its_addres
     [identity] = deployment.config.coordinators
     async with open_replica(deployment.config, identity.name) as replica:
         urls = {identity.name: identity.url, "moved": identity.url}
-        own, moved = (PeerArchive(name, urls, replica.peer_session, deployment.config.history) for name in urls)
+        arguments = urls, replica.peer_session, deployment.config.history, VersionIndex(identity.data_directory)
+        own, moved = (PeerArchive(name, *arguments) for name in urls)
 
         assert (await own.start_upload({})).version == 0
         for request in (moved.start_upload({}), moved.fetch_inventory("0" * 32)):

@@ -36,7 +36,7 @@ def test_dashboard_follows_retrains_and_shows_names_as_text(tmp_path, start_clus
     expect(page.locator("#coefficients")).to_contain_text(FEATURE)
 
     cluster.kill_node(SHARD)
-    retrain_id = cluster.client.submit_retrain("hour-2")
+    retrain_id = cluster.client.submit_retrain("hour-2", allow_older=True)
     expect(page.locator("#retrain .badge").first).to_have_text("delayed")
     expect(page.locator("#retrain")).to_contain_text(SHARD)
     page.locator("#retrains").get_by_role("link", name=SNAPSHOT).click()

@@ -117,14 +117,14 @@ class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
     sampling: Sampling
 
 
-class Decision(enum.StrEnum):
+class OperatorDecision(enum.StrEnum):
     REVERT = "revert"
     OVERRIDE = "override"
     PROMOTION = "promotion"
 
 
 class PublishVersion(ClientCommand, frozen=True):
-    decision: Decision
+    decision: OperatorDecision
     source: TrainedVersion
     named_version: int
     """`source.version`, or the copy of it that the client named."""

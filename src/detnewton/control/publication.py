@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control import admission
-from detnewton.control.commands import ConfirmVersion, Decision, PublishVersion, ResetWatermark, TrainedVersion
+from detnewton.control.commands import ConfirmVersion, OperatorDecision, PublishVersion, ResetWatermark, TrainedVersion
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import resolve_snapshot
@@ -44,7 +44,7 @@ def publish_version(draft: StateDraft, command: PublishVersion) -> None:
     source, model = command.source, draft.state.get_model(command.source.model)
     retrain = _find_retrain(draft.state, source)
     _check_revision(draft, command)
-    if command.decision is Decision.OVERRIDE:
+    if command.decision is OperatorDecision.OVERRIDE:
         _check_override(draft.state, source)
     label = admission.get_served_label(model)
     if source.state is RetrainState.CANDIDATE and label not in (None, source.label):
@@ -150,7 +150,7 @@ def _check_revision(draft: StateDraft, command: PublishVersion) -> None:
         draft.require_revision(None, 0, change)
     retrain = _find_retrain(draft.state, command.source)
     # An override names no version, so it may have meant an earlier attempt's model.
-    if command.decision is Decision.OVERRIDE and retrain and (revision is not None or retrain.result):
+    if command.decision is OperatorDecision.OVERRIDE and retrain and (revision is not None or retrain.result):
         change = f"retrain {retrain.id} has been submitted again"
         draft.require_revision(revision, retrain.attempt.queue_position, change)
 

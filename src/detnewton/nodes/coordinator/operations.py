@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
-from detnewton.control.commands import CancelRetrain, ConfirmVersion, Decision, PublishVersion, SubmitRetrain
+from detnewton.control.commands import CancelRetrain, ConfirmVersion, OperatorDecision, PublishVersion, SubmitRetrain
 from detnewton.control.errors import ApiError
 from detnewton.control.state import Retrain
 from detnewton.data.errors import DataUnavailableError
@@ -59,7 +59,7 @@ async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None)
             )
         if entry is None or entry.outcome is None:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} was rejected without a model: {attempt.reason}")
-        return await _publish_copy(term, Decision.OVERRIDE, entry, revision)
+        return await _publish_copy(term, OperatorDecision.OVERRIDE, entry, revision)
 
 
 async def promote_candidate(term: LeaderTerm, version: int, revision: int | None) -> Entry:
@@ -70,7 +70,7 @@ async def promote_candidate(term: LeaderTerm, version: int, revision: int | None
             raise ApiError(ErrorCode.CONFLICT, f"version {version} is not a candidate; revert to it instead")
         if promoted_version := await term.log.read_republished_version(version):
             return await _confirm_copy(term, await read_converged_entry(term.log, promoted_version), revision)
-        return await _publish_copy(term, Decision.PROMOTION, entry, revision)
+        return await _publish_copy(term, OperatorDecision.PROMOTION, entry, revision)
 
 
 async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> Entry:
@@ -80,7 +80,7 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
         served = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
         if served is not None and served.is_operator_choice and served.source_version in (version, entry.version):
             return await _confirm_copy(term, served, revision)
-        return await _publish_copy(term, Decision.REVERT, entry, revision)
+        return await _publish_copy(term, OperatorDecision.REVERT, entry, revision)
 
 
 async def _confirm_copy(term: LeaderTerm, copy: Entry, revision: int | None) -> Entry:
@@ -89,6 +89,6 @@ async def _confirm_copy(term: LeaderTerm, copy: Entry, revision: int | None) -> 
     return copy
 
 
-async def _publish_copy(term: LeaderTerm, decision: Decision, entry: Entry, revision: int | None) -> Entry:
+async def _publish_copy(term: LeaderTerm, decision: OperatorDecision, entry: Entry, revision: int | None) -> Entry:
     source, version = await read_trained_version(term.log, entry), await term.log.get_next_version()
     return await term.save_republication(PublishVersion(decision, source, entry.version, version, revision=revision))
