@@ -35,3 +35,11 @@ transactions in `test_oversized_writes.py` became one, because documents have no
 
 The fault suite's checker assumed that a follow-up has its own retrain id. It now accepts a second publication and a new attempt under
 one id, but only after a partial publication.
+
+Two expected failures of `test_archived_failures.py` now pass on three replica processes, in `tests/history/test_recovered_outcomes.py`.
+Each gives every replica the etcd data of the time when the retrain was queued, and forces a recovery.
+
+| Expected failure | Successor |
+|---|---|
+| `test_failed_retrain_that_was_then_cancelled_does_not_run_again` | The same name. Its files are repaired before the recovery |
+| `test_unlisted_id_resolves_to_the_rejection_of_a_deleted_snapshot` | `test_rejected_retrain_does_not_wait_for_its_deleted_snapshot` |

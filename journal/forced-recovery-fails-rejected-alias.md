@@ -9,3 +9,5 @@ Found by a model that wrote none of the code, testing [an earlier fix](forced-re
 [ended resubmissions](forced-recovery-ends-resubmission-after-rejection.md).
 
 **Test.** `test_unlisted_id_resolves_to_the_archived_rejection` in `tests/coordinator/test_archived_failures.py`.
+
+**Closed** by [storing the control state under the head](documents-under-the-head.md), which names the successor tests.

@@ -66,9 +66,12 @@ class RunningCluster:
     def resume_node(self, name):
         self.get_process(name).resume()
 
-    def restart_node(self, name):
-        """Start a killed node with its `command` from cluster.json."""
-        self._restarted[name] = subprocess.Popen(self.get_node(name)["command"])
+    def restart_node(self, name, *options, entry_point=None):
+        """Start a killed node with its `command` from cluster.json. `entry_point` replaces `python -m detnewton`."""
+        command = [*self.get_node(name)["command"], *options]
+        if entry_point:
+            command[: command.index("detnewton") + 1] = entry_point
+        self._restarted[name] = subprocess.Popen(command)
 
     def stop(self):
         """Stop the cluster with SIGTERM, and check that it leaves no process. Calling this twice is harmless."""
