@@ -719,6 +719,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Fault tests that changed in release 0.5.0](changed-tests-0-5.md)
 - [The old queue's tests, ported to the state machine](control-test-successors.md)
 - [The schedule's tests after the control state machine](schedule-test-successors.md)
+- [A request during a rewrite was lost, and long cycles of names had no time](request-during-rewrite.md)
 - [The other tests that release 0.5.0 deleted](other-test-successors.md)
 
 ## Superseded

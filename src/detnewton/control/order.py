@@ -15,8 +15,8 @@ from detnewton.formats.snapshot_pattern import (
     parse_logical_time,
 )
 
-_MAX_CYCLE_LENGTH = 1440
-"""The minutes of a day."""
+_MAX_CYCLE_LENGTH = 10_080
+"""The minutes of a week, which exceed the hours of a year."""
 _MAX_UNIX_TIME = 2**37
 """Within the range of `datetime`."""
 
