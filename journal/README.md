@@ -177,7 +177,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
 - [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
-- [`replica replace --address` keeps `etcd_listen_url` (partly open)](replica-replace-keeps-etcd-listen-url.md)
+- [`replica replace --address` keeps `etcd_listen_url`](replica-replace-keeps-etcd-listen-url.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)

@@ -1,4 +1,4 @@
-# `replica replace --address` keeps `etcd_listen_url` (partly open)
+# `replica replace --address` keeps `etcd_listen_url`
 
 **Found by** a model that wrote none of the code, testing moves of replicas.
 
@@ -6,8 +6,17 @@
 
 **Cause.** It replaces only the two advertised URLs.
 
-**Fix.** The command names the setting. It cannot derive it: behind NAT or a proxy, the bound address does not follow from the advertised one.
+**Fix.** A host or port of `etcd_listen_url` or `listen_host` that equals the advertised one changes with it. A wildcard or loopback host
+stays, as does a part whose advertised value is unchanged. Another interface of the former machine, or a mapping of the former port, does
+not determine the new value, so the command requires `--etcd-listen-url` or `--listen-host`.
 
-**Test.** `test_replica_replace_names_the_unchanged_etcd_listen_url` in `tests/cli/test_deployment.py`.
+| Rejected | Why |
+|---|---|
+| Naming the setting in a message, which was the first fix | The command succeeded with a configuration that did not work |
+| Deleting the setting | Behind NAT, the advertised IP address cannot be bound |
+| Binding all interfaces | It exposes a member that the operator has restricted, and does not solve a mapped port |
 
-**Cost.** None.
+Replicas often share a value such as `https://0.0.0.0:7401`, so each edit is parsed to check that it has changed the named replica.
+
+**Tests.** `test_replica_replace_derives_the_listen_address` and `test_replica_replace_requires_a_listen_address_that_it_cannot_derive`
+in `tests/cli/test_deployment.py` succeed `test_replica_replace_names_the_unchanged_etcd_listen_url`.

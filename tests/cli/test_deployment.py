@@ -3,6 +3,7 @@
 import contextlib
 import tomllib
 
+import pytest
 import tomli_w
 
 from detnewton import Model
@@ -82,9 +83,46 @@ def test_replica_replace_keeps_the_api_url_scheme(tmp_path):
     assert (replica.url, replica.etcd_peer_url) == ("http://d.invalid:7400", "https://d.invalid:7401")
 
 
-def test_replica_replace_names_the_unchanged_etcd_listen_url(tmp_path):
-    run_command("init", tmp_path, "--replica", "a.invalid", "--replica", "b.invalid", "--replica", "c.invalid")
-    path, setting = tmp_path / "deployment.toml", 'etcd_peer_url = "https://b.invalid:7401"'
-    path.write_text(path.read_text().replace(setting, f'{setting}\netcd_listen_url = "https://127.0.0.1:7401"'))
-    result = run_command("replica", "replace", "--config", path, "--name", "replica-1", "--address", "d.invalid")
-    assert result.returncode == 0 and "etcd_listen_url is still https://127.0.0.1:7401" in result.stderr
+def write_listen_settings(directory, settings):
+    """Give all three replicas `settings`, and return the configuration's path."""
+    run_command("init", directory, "--replica", "a.invalid", "--replica", "192.0.2.2", "--replica", "c.invalid")
+    path = directory / "deployment.toml"
+    path.write_text(path.read_text().replace("\netcd_peer_url =", f"\n{tomli_w.dumps(settings)}etcd_peer_url ="))
+    return path
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "address", "expected"),
+    [
+        ("etcd_listen_url", "https://0.0.0.0:7401", "d.invalid:7500", "https://0.0.0.0:7501"),
+        ("etcd_listen_url", "https://[::]:7401", "192.0.2.4:7500", "https://[::]:7501"),
+        ("etcd_listen_url", "https://192.0.2.2:7401", "d.invalid", "https://0.0.0.0:7401"),
+        ("etcd_listen_url", "https://192.0.2.2:8401", "192.0.2.4", "https://192.0.2.4:8401"),
+        ("etcd_listen_url", "https://198.51.100.2:7401", "192.0.2.2:7500", "https://198.51.100.2:7501"),
+        ("etcd_listen_url", "https://127.0.0.1:8401", "d.invalid", "https://127.0.0.1:8401"),
+        ("listen_host", "192.0.2.2", "192.0.2.4", "192.0.2.4"),
+    ],
+)
+def test_replica_replace_derives_the_listen_address(tmp_path, key, value, address, expected):
+    path = write_listen_settings(tmp_path, {key: value})
+    result = run_command("replica", "replace", "--config", path, "--name", "replica-1", "--address", address)
+    assert result.returncode == 0, result.stderr
+    assert [getattr(item, key) for item in load_config(path).coordinators] == [value, expected, value]
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "address", "expected"),
+    [
+        ("etcd_listen_url", "https://198.51.100.2:7401", "d.invalid", "https://198.51.100.4:7401"),
+        ("etcd_listen_url", "https://0.0.0.0:8401", "192.0.2.2:7500", "https://0.0.0.0:8401"),
+        ("listen_host", "198.51.100.2", "d.invalid", "198.51.100.4"),
+    ],
+)
+def test_replica_replace_requires_a_listen_address_that_it_cannot_derive(tmp_path, key, value, address, expected):
+    path, option = write_listen_settings(tmp_path, {key: value}), f"--{key.replace('_', '-')}"
+    text = path.read_text()
+    arguments = ["replica", "replace", "--config", path, "--name", "replica-1", "--address", address]
+    result = run_command(*arguments)
+    assert (result.returncode, path.read_text()) == (2, text) and f"pass {option}" in result.stderr
+    assert run_command(*arguments, option, expected).returncode == 0
+    assert [getattr(item, key) for item in load_config(path).coordinators] == [value, expected, value]

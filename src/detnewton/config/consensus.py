@@ -1,5 +1,6 @@
 """The replica set and the timeouts of consensus."""
 
+import ipaddress
 from urllib.parse import urlsplit
 
 import msgspec
@@ -78,3 +79,15 @@ class ConsensusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def compute_majority(replica_count: int) -> int:
     return replica_count // 2 + 1
+
+
+def get_default_listen_url(peer_url: str) -> str:
+    """etcd binds only IP addresses and localhost."""
+    address = urlsplit(peer_url)
+    if address.hostname == "localhost":
+        return peer_url
+    try:
+        ipaddress.ip_address(str(address.hostname))
+    except ValueError:
+        return f"https://0.0.0.0:{address.port}"
+    return peer_url

@@ -1,8 +1,11 @@
 """`detnewton replica replace`"""
 
 import argparse
+import json
 import re
 import stat
+import tomllib
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -11,10 +14,14 @@ import tomli_w
 from detnewton.cli.addresses import Address, get_certificate_hosts, parse_address
 from detnewton.cli.options import add_action, add_node_options
 from detnewton.cli.output import print_progress
+from detnewton.config.consensus import get_default_listen_url
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import load_config
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
+from detnewton.security.tls import is_loopback_host
+
+_LISTEN_OPTIONS = {"listen_host": "--listen-host", "etcd_listen_url": "--etcd-listen-url"}
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
@@ -28,6 +35,8 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     replace.add_argument(
         "--address", type=parse_address, metavar="HOST[:PORT]", help="the new address, written to the configuration"
     )
+    for key, option in _LISTEN_OPTIONS.items():
+        replace.add_argument(option, help=f"the new value of the replica's {key}, if --address does not determine it")
 
 
 def replace_replica(arguments: argparse.Namespace) -> None:
@@ -37,8 +46,11 @@ def replace_replica(arguments: argparse.Namespace) -> None:
     path: Path = arguments.config.resolve()
     config = load_config(path)
     text = path.read_text("utf-8")
+    declared = {key: value for key in _LISTEN_OPTIONS if (value := getattr(arguments, key))}
     if arguments.address:
-        text = _replace_urls(text, config.get_coordinator(arguments.name), arguments.address)
+        text = _move_replica(text, config.get_coordinator(arguments.name), arguments.address, declared)
+    elif declared:
+        raise InputError("--listen-host and --etcd-listen-url require --address")
     # The file is replaced only if it is still valid and the certificate could be issued.
     with replace_atomically(path, mode=stat.S_IMODE(path.stat().st_mode)) as temporary_path:
         temporary_path.write_text(text, "utf-8")
@@ -46,23 +58,67 @@ def replace_replica(arguments: argparse.Namespace) -> None:
         issue_credentials(config.security.directory, replicas={coordinator.name: get_certificate_hosts(coordinator)})
     directory = CredentialLayout(config.security.directory).get_replica_directory(coordinator.name)
     print_progress(f"copy {path}, ca.crt and {directory} to {coordinator.url}, and start `detnewton coordinator` there")
-    if arguments.address and coordinator.etcd_listen_url:
-        print_progress(f"etcd_listen_url is still {coordinator.etcd_listen_url}: edit it first if the move changes it")
     if arguments.address:
         print_progress("then give the other nodes the new configuration, and restart them one at a time")
 
 
-def _replace_urls(text: str, coordinator: CoordinatorConfig, address: Address) -> str:
-    """Edit the TOML text in place, which keeps the operator's comments."""
-    api_url = urlsplit(address.get_api_url())._replace(scheme=urlsplit(coordinator.url).scheme)
-    replacements = {coordinator.url: api_url.geturl()}
-    if coordinator.etcd_peer_url:
-        replacements[coordinator.etcd_peer_url] = address.get_etcd_url()
-    pattern = f"(?<=[\"'])({'|'.join(map(re.escape, replacements))})(?=[\"'])"
-    if set(re.findall(pattern, text)) != set(replacements):
-        raise InputError(f"cannot find the URLs of {coordinator.name} in the configuration: edit them by hand")
-    text = re.sub(pattern, lambda match: replacements[match[0]], text)
-    if replacements[coordinator.url] == coordinator.url:
+def _compute_addresses(coordinator: CoordinatorConfig, address: Address, declared: dict[str, str]) -> dict[str, str]:
+    """Return the settings of `coordinator` at `address`. `declared` has the listen settings that are not derived."""
+    former_url = urlsplit(coordinator.url)
+    settings = {"url": urlsplit(address.get_api_url())._replace(scheme=former_url.scheme).geturl()}
+    if (host := coordinator.listen_host) and "listen_host" not in declared:
+        is_replaced = _is_host_replaced("listen_host", host, former_url.hostname, address.host)
+        settings["listen_host"] = address.host if is_replaced else host
+    if peer_url := coordinator.etcd_peer_url:
+        settings["etcd_peer_url"] = address.get_etcd_url()
+        if (listen_url := coordinator.etcd_listen_url) and "etcd_listen_url" not in declared:
+            settings["etcd_listen_url"] = _derive_listen_url(listen_url, peer_url, address.get_etcd_url())
+    return settings | declared
+
+
+def _derive_listen_url(listen_url: str, former_peer_url: str, peer_url: str) -> str:
+    listen, former, peer = urlsplit(listen_url), urlsplit(former_peer_url), urlsplit(peer_url)
+    if former.port not in (listen.port, peer.port):
+        raise InputError(
+            f"port {former.port} of etcd_peer_url is mapped to port {listen.port} of etcd_listen_url, "
+            f"and the mapping of the new port {peer.port} is unknown: pass --etcd-listen-url"
+        )
+    port = peer.port if listen.port == former.port else listen.port
+    if _is_host_replaced("etcd_listen_url", str(listen.hostname), former.hostname, peer.hostname):
+        listen_url = get_default_listen_url(peer_url)
+    return f"{listen_url.rpartition(':')[0]}:{port}"
+
+
+def _is_host_replaced(key: str, listen_host: str, former_host: str | None, host: str | None) -> bool:
+    """Return whether `listen_host` changes with the advertised host. Raise if it may not exist on the new machine."""
+    if host == former_host:
+        return False
+    if listen_host == former_host:
+        return True
+    if listen_host in ("0.0.0.0", "::") or is_loopback_host(listen_host):
+        return False
+    raise InputError(
+        f"{key} binds {listen_host}, which is an interface of {former_host}: pass {_LISTEN_OPTIONS[key]} for {host}"
+    )
+
+
+def _replace_setting(text: str, coordinator: CoordinatorConfig, key: str, value: str) -> str:
+    """Edit the TOML text in place, which keeps the operator's comments. Other settings may have the same value."""
+    former_value = getattr(coordinator, key)
+    for match in re.finditer(f"([\"']){re.escape(former_value)}\\1", text) if former_value else ():
+        edited = f"{text[: match.start()]}{json.dumps(value)}{text[match.end() :]}"
+        with suppress(tomllib.TOMLDecodeError):
+            tables = tomllib.loads(edited)["coordinators"]
+            if any(table["name"] == coordinator.name and table[key] == value for table in tables):
+                return edited
+    raise InputError(f"cannot find {key} of {coordinator.name} in the configuration: edit it by hand")
+
+
+def _move_replica(text: str, coordinator: CoordinatorConfig, address: Address, declared: dict[str, str]) -> str:
+    settings = _compute_addresses(coordinator, address, declared)
+    for key, value in settings.items():
+        text = _replace_setting(text, coordinator, key, value)
+    if settings["url"] == coordinator.url:
         return text
     move = tomli_w.dumps({"name": coordinator.name, "former_url": coordinator.url})
     return f"{text}\n[[moves]]\n{move}"

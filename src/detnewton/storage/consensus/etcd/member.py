@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import ipaddress
 import logging
 import os
 import secrets
@@ -20,7 +19,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, wait_for_event, wait_for_first
-from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
+from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig, get_default_listen_url
 from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
 from detnewton.storage.consensus.directory import MEMBER_DIRECTORY_NAME
@@ -105,7 +104,7 @@ class EtcdMember:
         self.peer_url = replica.etcd_peer_url
         self.data_directory = directory / MEMBER_DIRECTORY_NAME
         self.database_origin = DatabaseOrigin(self.data_directory)
-        self.listen_url = replica.etcd_listen_url or _get_default_listen_url(self.peer_url)
+        self.listen_url = replica.etcd_listen_url or get_default_listen_url(self.peer_url)
         self._replica = replica
         self._name = replica.name
         self._timeouts = timeouts
@@ -263,15 +262,3 @@ class EtcdMember:
 
 def lacks_space(failure: str) -> bool:
     return os.strerror(errno.ENOSPC).lower() in failure.lower() or "quota exceeded" in failure
-
-
-def _get_default_listen_url(peer_url: str) -> str:
-    """etcd binds only IP addresses and localhost."""
-    address = urlsplit(peer_url)
-    if address.hostname == "localhost":
-        return peer_url
-    try:
-        ipaddress.ip_address(str(address.hostname))
-    except ValueError:
-        return f"https://0.0.0.0:{address.port}"
-    return peer_url
