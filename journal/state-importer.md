@@ -52,5 +52,6 @@ also run once on each release and then upgraded. The revert held, and the resume
 | `test_recovered_queue_does_not_replace_a_later_publication` | `test_store_that_is_behind_the_archive_repeats_nothing`. A current queue is stored under the log's head, and cannot lag it |
 | `test_added_field_changes_the_id_only_when_it_is_set` | `test_id_of_a_request_is_stable_across_releases` |
 
-**Open.** A revert, after the upgrade, to a model of release 0.2.0 or earlier records the sampling rate 1 for its snapshot, because that model does not state its rate.
-`test_revert_keeps_the_imported_rate` is the expected failure.
+**Reverts.** A revert, after the upgrade, to a model of release 0.2.0 or earlier at first recorded the sampling rate 1 for its snapshot, because that model does not state its rate.
+`TrainedVersion.sampling` is now None for such a model, by the importer's own rule, and the recorded rate stays. Ignoring every rate of 1
+would be wrong, because a later model does state it. `test_revert_keeps_the_imported_rate` covers entries of formats 2, 3 and 5.

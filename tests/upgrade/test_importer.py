@@ -21,11 +21,11 @@ from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
 from detnewton.nodes.coordinator.retrain_lookup import find_retrain, read_trained_version, summarize_round
+from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.consensus.store import Put, ValueEquals
 from tests.control.world import CONFIG
 from tests.history.conftest import start_replicas  # noqa: F401
 from tests.history.replicas import FENCE, build_commit, flip_byte
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 MIDNIGHT = 1_799_452_800
 
@@ -218,14 +218,17 @@ async def test_stated_rates_have_precedence_over_those_of_the_checkpoint(cluster
     assert [records[f"hour-{hour}"].sampling.rate for hour in range(3)] == [0.1, 0.2, 0.3]
 
 
-@expect_known_issue("a model of release 0.2.0 or earlier does not state its rate")
-async def test_revert_keeps_the_imported_rate(cluster):
-    version = await cluster.publish_snapshot("hour-1", checkpoint={"settings": {"negative_sampling_rate": 0.3}})
+@pytest.mark.parametrize(("format_version", "expected_rate"), [(2, 0.3), (3, 1.0), (5, 1.0)])
+async def test_revert_keeps_the_imported_rate(cluster, format_version, expected_rate):
+    """Unless the model states another one. Its `negative_sampling_rate` of 1 is a statement from format 3 on."""
+    encode = EncodedEntry.encode_entry
+    with patch.object(EncodedEntry, "encode_entry", lambda item: encode(replace(item, format_version=format_version))):
+        version = await cluster.publish_snapshot("hour-1", checkpoint={"settings": {"negative_sampling_rate": 0.3}})
+    assert (await cluster.log.read_version(version)).format_version == format_version
     draft = StateDraft(await cluster.import_state(), CONFIG, MIDNIGHT)
     assert draft.state.get_model("default").snapshots["hour-1"].sampling.rate == 0.3
     choose_version(draft, await read_trained_version(cluster.log, await cluster.log.read_version(version)), version + 1)
-    sampling = draft.state.get_model("default").snapshots["hour-1"].sampling
-    check_expectation(sampling.rate == 0.3, sampling)
+    assert draft.state.get_model("default").snapshots["hour-1"].sampling.rate == expected_rate
 
 
 async def test_label_of_a_model_with_only_a_candidate_is_taken_from_the_log(cluster):

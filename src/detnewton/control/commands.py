@@ -114,7 +114,8 @@ class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
     """The attempt's outcome."""
     label: str | None
     coverage: float
-    sampling: Sampling
+    sampling: Sampling | None
+    """None if the model does not state it."""
 
 
 class Decision(enum.StrEnum):

@@ -85,7 +85,8 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
         chosen_version=source.version,
     )
     _replace_publication(draft, source.model, publication, source.label, pattern)
-    draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
+    if source.sampling is not None:
+        draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
     _record_decision(draft, source.model)
     if last := draft.state.retrains.get(draft.state.get_model(source.model).last_retrain_id):
         is_withheld, last_snapshot = source.state is not RetrainState.PUBLISHED, last.request.snapshot

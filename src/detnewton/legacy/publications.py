@@ -9,6 +9,7 @@ import msgspec
 from detnewton.control.state import Sampling
 from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RetrainState
+from detnewton.model import Model
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
@@ -59,6 +60,13 @@ class _CheckpointNode(msgspec.Struct, frozen=True):
     sampling_rates: dict[str, float] = {}
 
 
+def get_stated_sampling(model: Model, format_version: int) -> Sampling | None:
+    """`format_version` is that of the entry of the round that computed `model`."""
+    if format_version < _FIRST_FORMAT_WITH_RATE:
+        return None
+    return Sampling(model.negative_sampling_rate, (model.label, model.weight_column, model.offset_column))
+
+
 async def read_history(log: VersionLog, model_name: str) -> PublicationHistory:
     if (served := log.get_channel(Channel.PUBLISHED, model_name)) is None:
         return PublicationHistory([], False, await _read_unpublished_label(log, model_name), {}, {})
@@ -105,7 +113,6 @@ async def _describe_publication(log: VersionLog, entry: Entry) -> LoggedPublicat
     if entry.source_version is not None:
         with suppress(HistoryUnavailableError):
             source = await log.read_version(entry.source_version) or entry
-    sampling = Sampling(model.negative_sampling_rate, (model.label, model.weight_column, model.offset_column))
     return LoggedPublication(
         version=entry.version,
         retrain_id=entry.retrain_id,
@@ -113,7 +120,7 @@ async def _describe_publication(log: VersionLog, entry: Entry) -> LoggedPublicat
         trained_at=source.committed_at,
         coverage=model.coverage,
         chosen_version=entry.source_version if entry.is_operator_choice else None,
-        sampling=sampling if source.format_version >= _FIRST_FORMAT_WITH_RATE else None,
+        sampling=get_stated_sampling(model, source.format_version),
     )
 
 

@@ -6,9 +6,10 @@ from detnewton.api import ErrorCode, RoundOverview
 from detnewton.control.commands import TrainedVersion
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import mark_published
-from detnewton.control.state import Attempt, ClusterState, Origin, Retrain, Sampling, SnapshotId, TrainingRequest
+from detnewton.control.state import Attempt, ClusterState, Origin, Retrain, SnapshotId, TrainingRequest
 from detnewton.formats.reports import RetrainState, RoundSummary
 from detnewton.formats.settings import TrainingSettings
+from detnewton.legacy.publications import get_stated_sampling
 from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.log import VersionLog
@@ -75,7 +76,7 @@ async def read_trained_version(log: VersionLog, entry: Entry) -> TrainedVersion:
         state=entry.outcome.state if entry.outcome else RetrainState.PUBLISHED,
         label=model.label,
         coverage=model.coverage,
-        sampling=Sampling(model.negative_sampling_rate, (model.label, model.weight_column, model.offset_column)),
+        sampling=get_stated_sampling(model, entry.format_version),
     )
 
 
