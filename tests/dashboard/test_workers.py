@@ -73,15 +73,15 @@ def test_wait_before_a_repeated_request_is_no_work_and_names_the_worker(tmp_path
     cluster.pause_node("shard-3")
     try:
         retrain = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-1"))
+        longest = max(retrain.rounds, key=lambda item: item.timings["gather"])
+        assert cluster.client.get_round(longest.version).reopen_count > 0
+        assert retrain.slowest_worker.worker == longest.slowest_worker == "shard-3"
+        page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}&retrain={retrain.id}")
+        expect(page.locator("#stages")).to_contain_text("Slowest worker: shard-3")
+        percent = page.get_by_title("waiting for the last workers").evaluate("(bar) => parseFloat(bar.style.width)")
+        assert percent / 100 * retrain.age_seconds > longest.timings["gather"] / 2
     finally:
-        cluster.resume_node("shard-3")
-    longest = max(retrain.rounds, key=lambda item: item.timings["gather"])
-    assert cluster.client.get_round(longest.version).reopen_count > 0
-    assert retrain.slowest_worker.worker == longest.slowest_worker == "shard-3"
-    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}&retrain={retrain.id}")
-    expect(page.locator("#stages")).to_contain_text("Slowest worker: shard-3")
-    percent = page.get_by_title("waiting for the last workers").evaluate("(bar) => parseFloat(bar.style.width)")
-    assert percent / 100 * retrain.age_seconds > longest.timings["gather"] / 2
+        cluster.resume_node("shard-3")  # Its follow-up replaces the attempt that the dashboard shows.
 
 
 def test_backups_and_stages_remain_after_the_retrain(tmp_path, start_cluster, page):

@@ -192,7 +192,7 @@ def abandon_attempt(draft: StateDraft, command: commands.AbandonAttempt) -> None
 
 
 def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
-    retrain, added = draft.state.retrains[command.retrain_id], command.round
+    retrain, added = draft.state.retrains[command.retrain_id], replace(command.round, committed_at=draft.now)
     # An attempt that could not read its checkpoint has started again from round 1.
     rounds = [*(item for item in retrain.attempt.rounds if item.round_number < added.round_number), added]
     draft.update_attempt(
