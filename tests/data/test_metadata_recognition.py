@@ -1,4 +1,4 @@
-"""Lists of data files that are ignored or misread, and directories that are mistaken for a table's log."""
+"""Lists of data files are recognized and decoded, and other metadata is no table's log."""
 
 import json
 
@@ -8,7 +8,6 @@ import pytest
 
 from detnewton.data.snapshots import find_files
 from detnewton.errors import InputError
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 TABLE = pa.table({"x": [1.0, 2.0], "label": [0, 1]})
 
@@ -28,33 +27,29 @@ def write_listed_file(directory, name):
     pq.write_metadata(TABLE.schema, directory / "_metadata", collected)
 
 
-@expect_known_issue("_metadata cannot list a file without row groups")
 def test_an_empty_part_does_not_contradict_the_metadata(tmp_path):
     write_listed_file(tmp_path, "part-1.parquet")
     pq.ParquetWriter(tmp_path / "part-0.parquet", TABLE.schema).close()
     error = find_listing_error(tmp_path)
-    check_expectation(error is None, error)
+    assert error is None
 
 
-@expect_known_issue("a list of which no file is present is ignored")
 def test_a_directory_with_only_unlisted_files_is_refused(tmp_path):
     write_listed_file(tmp_path, "current.parquet")
     (tmp_path / "current.parquet").rename(tmp_path / "removed.parquet")
     error = find_listing_error(tmp_path)
-    check_expectation(error, error)
+    assert error
 
 
-@expect_known_issue("a list is recognized by its name")
 @pytest.mark.parametrize("name", ["metadata.json", "_manifest.jsonl"])
 def test_a_file_that_a_json_list_omits_is_refused(tmp_path, name):
     pq.write_table(TABLE, tmp_path / "current.parquet")
     pq.write_table(TABLE, tmp_path / "removed.parquet")
     (tmp_path / name).write_text(json.dumps({"files": ["current.parquet"]}))
     error = find_listing_error(tmp_path)
-    check_expectation(error, error)
+    assert error
 
 
-@expect_known_issue("a JSON list is split at quotes and commas, and not decoded")
 @pytest.mark.parametrize("city", ["Köln", "Austin, TX"])
 def test_a_json_list_may_have_any_path(tmp_path, city):
     names = ["Bonn.parquet", f"{city}.parquet"]
@@ -62,14 +57,13 @@ def test_a_json_list_may_have_any_path(tmp_path, city):
         pq.write_table(TABLE, tmp_path / name)
     (tmp_path / "manifest").write_text(json.dumps({"entries": [{"url": name} for name in names]}))
     error = find_listing_error(tmp_path)
-    check_expectation(error is None, error)
+    assert error is None
 
 
-@expect_known_issue("any unknown file with a digit makes a directory named metadata a table's log")
 def test_a_project_may_have_metadata_beside_its_data(tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "metadata").mkdir()
     pq.write_table(TABLE, tmp_path / "data/clicks.parquet")
     (tmp_path / "metadata/encoder_v2.pkl").write_bytes(b"\x80\x04N.")
     error = find_listing_error(tmp_path / "data")
-    check_expectation(error is None, error)
+    assert error is None

@@ -17,9 +17,7 @@ def train_model(path, *options):
     return None if result.returncode else Model.load(path.with_name("model.json"))
 
 
-@pytest.mark.parametrize(
-    "has_nulls", [False, pytest.param(True, marks=expect_known_issue("rows of weight 0 move a column's origin"))]
-)
+@pytest.mark.parametrize("has_nulls", [False, True])
 def test_rows_of_weight_zero_do_not_change_the_slope_of_a_time(tmp_path, has_nulls):
     generator, indices = np.random.default_rng(0), np.arange(20_000)
     values, has_weight = generator.normal(size=len(indices)), indices % 100 != 1
@@ -29,16 +27,15 @@ def test_rows_of_weight_zero_do_not_change_the_slope_of_a_time(tmp_path, has_nul
     pd.DataFrame({"time": times, "weight": 1.0 * has_weight, "label": labels}).to_parquet(tmp_path / "rows.parquet")
     model = train_model(tmp_path / "rows.parquet", "--missing", "indicator", "--weight", "weight")
     slope = model.coefficients[model.feature_names.index("time")]
-    check_expectation(slope == pytest.approx(1e-3, rel=0.1), slope)
+    assert slope == pytest.approx(1e-3, rel=0.1)
 
 
-@expect_known_issue("MySQL's escape of NUL counts as a backslash that escapes nothing")
 def test_an_escaped_nul_does_not_show_that_backslashes_are_literal(tmp_path):
     rows = [rf"a\\b,{index % 2},note" for index in range(20)]
     (tmp_path / "rows.csv").write_text("\n".join(["site,label,note", r"c,0,a\0b", *rows, ""]))
     model = train_model(tmp_path / "rows.csv", "--categorical", "site", "--exclude", "note")
     categories = model and model.encoding.columns[0].categories
-    check_expectation(categories in (None, (r"a\b",)), categories)
+    assert categories in (None, (r"a\b",))
 
 
 @expect_known_issue("a separator that is followed by zeros is dropped from text")
