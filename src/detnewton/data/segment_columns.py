@@ -9,6 +9,8 @@ import numpy as np
 from detnewton.data import cells
 from detnewton.data.table_file import RowSpan, read_column_parts
 from detnewton.numerics.split_rows import SegmentColumn
+from detnewton.objective.categories import InexactCategoryError, canonicalize_category, format_cell
+from detnewton.objective.encoding import CategoryType
 
 _MAX_VALUE_COUNT = 255
 """Of one column in one chunk, so that a row's code takes one byte. The most frequent values are kept."""
@@ -22,11 +24,19 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         counts = np.bincount(indices)
         kept_indices = set(np.argsort(-counts, kind="stable")[:_MAX_VALUE_COUNT].tolist())
         kept_values = (value for index, value in enumerate(values) if index in kept_indices)
-        texts = [item.decode(errors="replace") if isinstance(item, bytes) else str(item) for item in kept_values]
+        texts = list(map(_format_value, kept_values))
         codes = np.full(len(counts), len(texts), np.uint8)
         codes[sorted(kept_indices)] = np.arange(len(texts))
         names = [f"{name}={json.dumps(text[:_MAX_VALUE_LENGTH], ensure_ascii=False)}" for text in texts]
         yield SegmentColumn(names, codes[indices])
+
+
+def _format_value(cell: object) -> str:
+    """Return the identity of a category, which does not depend on the file's type, or else the text of `cell`."""
+    try:
+        return canonicalize_category(format_cell(cell), CategoryType.TEXT)
+    except (InexactCategoryError, TypeError):
+        return str(cell)
 
 
 def join_segment_parts(parts: list[SegmentColumn]) -> SegmentColumn:

@@ -47,7 +47,7 @@ class ColumnProfiles(NamedTuple):
     common_values: np.ndarray
     """The mode, if it has `_MIN_COMMON_SHARE`."""
     second_values: np.ndarray
-    """The other value of a column that has two, or the second most frequent category."""
+    """The other value or category of a column that has two."""
     mode_names: dict[str, str]
     """Of the categorical columns."""
     is_category: np.ndarray
@@ -92,8 +92,9 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
         hashes = [zlib.crc32(feature_names[index].encode()) >> 8 for index in frequent]
         share, gain = moments.means[frequent[0]], statistics.gains[indices] @ (1 - moments.means[indices])
         mode, mode_names[name] = hashes[0] if share >= _MIN_CATEGORY_SHARE else np.nan, feature_names[frequent[0]]
-        second_hash = hashes[-1] if moments.means[frequent[-1]] else np.nan
-        fields.append(np.array([*[np.nan] * 4, gain, mode, share, share, hashes[0], second_hash]))
+        has_two_values = np.count_nonzero(moments.means[indices]) == 2
+        common_hashes = np.where([share >= _MIN_COMMON_SHARE, has_two_values], [hashes[0], hashes[-1]], np.nan)
+        fields.append(np.array([*[np.nan] * 4, gain, mode, share, share, *common_hashes]))
     with np.errstate(over="ignore"):  # Values are compared with stored ones, so they are rounded alike.
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
     margin_cost = click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0
@@ -156,14 +157,19 @@ def get_accepted_means(table: NamedTable | None, feature_names: Sequence[str]) -
 
 
 def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.ndarray, np.ndarray]:
-    """Return each column's distant extreme, or NaN, and its share, if it explains both the new mean and variance."""
-    is_high = profiles.maxima + profiles.minima > 2 * accepted.means
-    extremes = np.where(is_high, profiles.maxima, profiles.minima)
-    distances = extremes - accepted.means
-    shares = (profiles.means - accepted.means) / distances
+    """Return each column's distant value, or NaN, and its share, if the column has the variance that it would cause.
+
+    The candidates are the extreme towards which the mean has moved, with the share that explains the mean, and the
+    sampled mode, which a more distant cell does not hide.
+    """
+    extremes = np.where(profiles.means > accepted.means, profiles.maxima, profiles.minima)
+    distances = np.array([extremes, profiles.modes]) - accepted.means
+    shares = np.array([(profiles.means - accepted.means) / distances[0], profiles.mode_share_bounds])
     is_sentinel = (np.abs(distances) > _MIN_SENTINEL_DISTANCE * accepted.deviations) & (shares > _MIN_SENTINEL_SHARE)
     is_sentinel &= profiles.deviations**2 > _MIN_SENTINEL_VARIANCE_RATIO * shares * (1 - shares) * distances**2
-    return np.where(is_sentinel & (shares < 1), extremes, np.nan), shares
+    is_extreme, is_mode = is_sentinel & (shares < 1)
+    values = np.select([is_extreme, is_mode], [extremes, profiles.modes], np.nan)
+    return values, np.where(is_extreme, shares[0], profiles.mode_shares)
 
 
 def _find_new_values(values: np.ndarray, accepted: _Accepted) -> np.ndarray:

@@ -43,8 +43,15 @@ from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_sett
 from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.offsets import OffsetFit, measure_offset
 from detnewton.verdicts.overfitting import compute_losses
+from detnewton.verdicts.predicted_rates import predict_click_rates
 from detnewton.verdicts.review import ColumnDecision, Review
-from detnewton.verdicts.segments import accept_segments, check_segments, measure_segments
+from detnewton.verdicts.segments import (
+    accept_segments,
+    check_excess_clicks,
+    check_missing_clicks,
+    check_segments,
+    measure_segments,
+)
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window
 from detnewton.verdicts.traffic import (
     RECENT_SNAPSHOT_COUNT,
@@ -446,7 +453,9 @@ class _Judge:
         if self._settings.offset is not None and self._update.state.current_point is None and not traffic:
             observations = predict_rates_from_offsets(observations)
         observations = self._add_segment_checks(observations)
-        summaries = [item.summarize_traffic() for item in observations.values()]
+        # Inverted labels in one segment raise a snapshot's information above that of the healthy ones.
+        fit_observations = [item for item in observations.values() if not item.segment_check]
+        summaries = [item.summarize_traffic() for item in fit_observations or observations.values()]
         peers = older_peers = [] if traffic else [build_median_traffic(summaries)]
         # `train` never omits the newest snapshot, so that one breaks the median's ties if it has both labels.
         if self._review.is_independent and len(summaries) % 2 == 0 and self._totals[0].overall.effective_click_count:
@@ -472,16 +481,17 @@ class _Judge:
         return observations, peers, traffic
 
     def _add_segment_checks(self, observations: dict[int, Observation]) -> dict[int, Observation]:
-        """In a first window of three or more, the candidate predicts the clicks, and the others are the baseline."""
-        check_snapshot, accepted = partial(check_segments, settings=self._settings), self._baseline.segments
-        snapshots, checks = (
-            {age: item.segments for age, item in observations.items() if item.segments},
-            dict[int, FailedCheck | None](),
-        )
+        """In a first window, the candidate predicts the clicks, and the other snapshots are the baseline."""
+        snapshots = {age: item.segments for age, item in observations.items() if item.segments}
+        accepted, checks = self._baseline.segments, dict[int, FailedCheck | None]()
         if accepted and self._update.state.current_point is not None:
-            checks = {age: check_snapshot(item, accepted) for age, item in snapshots.items()}
-        elif len(snapshots) > 2 and self._update.gap_bound is not None:
+            checks = {age: check_segments(item, accepted, self._settings) for age, item in snapshots.items()}
+        elif len(snapshots) > 1 and self._update.gap_bound is not None:
             snapshots = {age: item._replace(predicted_clicks=item.fitted_clicks) for age, item in snapshots.items()}
+            checks |= check_against_peers(snapshots, accept_segments, check_excess_clicks)
+            # With an inflated snapshot as their baseline, the healthy ones would lack clicks.
+            snapshots = {age: item for age, item in snapshots.items() if age not in checks}
+            check_snapshot = partial(check_missing_clicks, settings=self._settings)
             checks |= check_against_peers(snapshots, accept_segments, check_snapshot)
         return {age: dataclasses.replace(item, segment_check=checks.get(age)) for age, item in observations.items()}
 
@@ -528,17 +538,15 @@ class _Judge:
             click_count = (self._comparison.window if self._comparison else self._window).effective_click_count
             information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
             offset = self._measure_offset(scores[None], center)
-        predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
         segment_sums = scores[None].segments if scores else None
-        # With a mean in place of a column, the model predicts too few clicks, which would excuse missing ones.
-        has_predictions = state.current_point is not None and not self._review.input_change.absent_columns
+        has_predictions = state.current_point is not None
         return Observation(
             segments=measure_segments(segment_sums, state.feature_names, sampling_rate) if segment_sums else None,
             snapshot=self._review.snapshots[age],
             key=self._review.keys[age],
             totals=self._totals[age],
             sampling_rate=sampling_rate,
-            predicted_rates=predicted_rates if has_predictions else {},
+            predicted_rates=predict_click_rates(scores, self._review, self._settings) if has_predictions else {},
             offset_means={site: item.offset_moments[0] for site, item in scores.items() if item.offset_moments},
             information=information,
             offset=offset,
