@@ -28,3 +28,5 @@ lasts. A column whose majority value has changed, such as the hour of the day, i
 `tests/verdicts/test_culprits.py` is an expected failure.
 
 **Tests.** `tests/verdicts/test_default_values.py`. [The healthy week and the cost](gate-segments.md) include this check.
+
+[Faults that a second change excused](gate-combined-faults.md) later changed some of these rules.

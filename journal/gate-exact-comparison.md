@@ -40,3 +40,5 @@ ran on the second set of seeds. The time of the additional read was not measured
 Requests of format 4 had two fields that came from the gate's state, which `retrain/records.py` still derives for the audit.
 `tests/upgrade/test_offsets_0_4.py` replaces `test_the_audit_derives_no_scoring_for_an_earlier_ungated_retrain_with_an_offset`, together
 with the audits of the other releases. `test_substitute.py` is now `test_served_model.py`.
+
+[Faults that a second change excused](gate-combined-faults.md) later changed some of these rules.

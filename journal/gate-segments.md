@@ -32,3 +32,5 @@ now rejected on purpose, and its test is `test_a_small_hour_with_a_clickless_seg
 | Three warm hours of 300,000 rows by 400 features, 100 of them flags, in one process under a profiler | The new functions of all three checks take about 0.06 of 6.1 s. The rounds are unchanged, and the stored baseline grows from 3.6 to 12 KB |
 
 **Not measured.** A cluster's week with 3,000 campaigns. The features are dense, so a round of 200,000 rows took about 20 s on 3 cores.
+
+[Faults that a second change excused](gate-combined-faults.md) later changed some of these rules.

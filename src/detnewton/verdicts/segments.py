@@ -92,7 +92,9 @@ def check_excess_clicks(segments: Segments, accepted: NamedTable | None) -> Fail
     allowed_counts = _MAX_CLICK_RATIO * expected / units
     is_suspect &= np.sqrt(clicks / units) - np.sqrt(allowed_counts) > _bound_noise(allowed_counts, levels, is_known)
     excesses = np.where(is_suspect, clicks - expected, 0.0)
-    if excesses[index := int(excesses.argmax())] <= _MIN_MISSING_SHARE * _get_total(clicks):
+    # Drift moves clicks between segments, whereas a fault adds them to the snapshot's total.
+    total_excess = _get_total(clicks - segments.predicted_clicks)
+    if min(excesses[index := int(excesses.argmax())], total_excess) <= _MIN_MISSING_SHARE * _get_total(clicks):
         return None
     return _build_check("inflated", segments, index, expected)
 
