@@ -1,4 +1,4 @@
-# A request for hour-00 is refused as older than hour-23 (open)
+# A request for hour-00 is refused as older than hour-23
 
 **Found by** a model that wrote none of the code, testing the latest fixes to requests and backups.
 
@@ -10,3 +10,5 @@
 which is worse, so that fix was undone.
 
 **Test.** `test_request_after_a_wraparound_is_newer_only_if_its_files_are` in `tests/coordinator/test_wrapping_names.py`, an expected failure.
+
+Logical times and the watermark have replaced this mechanism: see [the rules and their tests](schedule-test-successors.md).
