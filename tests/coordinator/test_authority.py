@@ -115,6 +115,24 @@ def test_larger_copy_does_not_win_over_a_smaller_one(tmp_path):
         assert_optimal(client, retrain_id, paths)
 
 
+@pytest.mark.parametrize("has_root", [True, False], ids=["root_without_data_files", "fingerprint_in_request"])
+def test_sole_stale_copy_in_a_pool_is_rejected_although_the_leader_has_no_data_file(tmp_path, has_root):
+    columns, root = build_columns(), tmp_path / "root"
+    paths = write_snapshot(tmp_path / "source", {"part/0.parquet": columns})
+    write_manifest(tmp_path / "source/hour")
+    shutil.copytree(tmp_path / "source", root, ignore=shutil.ignore_patterns("part"))
+    (copy,) = write_snapshot(tmp_path / "a", {"part/0.parquet": negate_cell(columns)})
+    (entry,) = json.loads((root / "hour/_manifest.json").read_text())["shards"]
+    del entry["files"]
+    options = ["--data", root] if has_root else []
+    with run_deployment(tmp_path, options, [[*POOL, "--data-directory", tmp_path / "a"]]) as client:
+        wait_until(lambda: client.get_status().workers)
+        retrain_id = client.submit_retrain("hour", manifest=None if has_root else [entry])
+        wait_for_delay(client, retrain_id, "differs from the manifest's")
+        shutil.copyfile(paths[0], copy)
+        assert_optimal(client, retrain_id, paths)
+
+
 @pytest.mark.parametrize("has_root", [True, False], ids=["rejected", "replaced"])
 def test_categories_of_a_stale_copy_do_not_reach_the_encoding(tmp_path, has_root):
     """Without a root the stale copy is its own authority, and a round counts it before it is replaced."""

@@ -86,6 +86,42 @@ def test_stored_registration_does_not_hide_a_correction_that_is_listed_or_hashed
     assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]}
 
 
+def test_stored_registration_is_not_used_while_its_worker_may_be_reconnecting():
+    retrain = PrivateDiskRetrain(register_shard().stored)
+    retrain.set_files("standby", CURRENT)
+    assert retrain.advance_time(0.9 * TIMING.disconnect_grace_seconds) is None
+    assert retrain.list_awaited_names() == ["s"]
+    retrain.set_files("s", CORRECTED)
+    assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]} and not retrain.list_awaited_names()
+
+
+def test_dead_designated_worker_is_awaited_for_the_disconnect_grace_only_if_a_standby_has_copies():
+    retrain = PrivateDiskRetrain(register_shard().stored)
+    assert retrain.get_readers() == build_readers() and not retrain.list_awaited_names()
+    retrain.set_files("standby", CURRENT)
+    retrain.advance_time(0.9 * TIMING.disconnect_grace_seconds)
+    assert retrain.list_awaited_names() == ["s"]
+    assert retrain.get_readers() == build_readers("standby") and not retrain.list_awaited_names()
+
+
+def test_designated_worker_that_reconnects_without_listing_is_awaited_for_the_straggler_timeout():
+    retrain = PrivateDiskRetrain(register_shard().stored)
+    retrain.set_files("standby", CURRENT)
+
+    def list_awaited_names_during_reconnection():
+        retrain.connect_worker("s")
+        retrain.advance_time(8)
+        names = retrain.list_awaited_names()
+        retrain.members.disconnect_worker("s")
+        retrain.advance_time(2)
+        return [names, retrain.list_awaited_names()]
+
+    while retrain.now < TIMING.straggler_timeout_seconds - 1:
+        assert list_awaited_names_during_reconnection() == [["s"], ["s"]]
+    assert list_awaited_names_during_reconnection() == [[], []]
+    assert retrain.get_readers() == build_readers("standby")
+
+
 @pytest.mark.parametrize("is_same_retrain", [False, True])
 def test_standby_replaces_a_primary_whose_new_disk_is_empty_unless_it_has_the_marker(is_same_retrain):
     retrain = register_shard() if is_same_retrain else PrivateDiskRetrain(register_shard().stored)

@@ -29,6 +29,7 @@ class CopyCheck:
         workers: dict[str, Worker],
         timing: TimingSettings,
         submit_time: float,
+        now: float,
     ) -> None:
         """`comparisons` are by age. `known_reports` are by worker and snapshot, and spare sending one again."""
         self.comparisons = comparisons
@@ -44,6 +45,11 @@ class CopyCheck:
         self._has_unlisted_shards = any(not s.files for item in comparisons for s in item.catalog.shards)
         self._changed_workers: set[Worker] = set()
         self._pending_times: dict[Worker, float] = {}
+        self._registrant_names: set[str] = set()
+        """Of `SnapshotComparison.list_unlisted_registrants`."""
+        self._listing_deadline = now + timing.straggler_timeout_seconds
+        self._reconnection_deadlines: dict[str, float] = {}
+        """For those of `_registrant_names` that are not connected."""
         self._has_awaited_files = False
         self._may_lack_files = False
         self._root_files: dict[tuple[int, FileEntry], None] = {}
@@ -93,6 +99,7 @@ class CopyCheck:
         changes = [workers for item in self.comparisons if (workers := item.update_verdicts()) is not None]
         if changes:
             self._summarize_verdicts(now)
+            self._update_registrants(now)
         workers, self._changed_workers = self._changed_workers.union(*changes), set()
         changed_workers = sorted((worker for worker in workers if worker.inventory), key=lambda worker: worker.name)
         for worker in changed_workers:
@@ -127,6 +134,8 @@ class CopyCheck:
 
     def is_plan_delayed(self, now: float) -> bool:
         """A plan waits briefly for every verdict, and up to the straggler timeout for a file's first verified copy."""
+        if self._list_reconnecting_names(now):
+            return True
         timing = self._timing
         timeout = timing.straggler_timeout_seconds if self._has_awaited_files else timing.disconnect_grace_seconds
         return any(now < start_time + timeout for start_time in self._pending_times.values())
@@ -144,11 +153,14 @@ class CopyCheck:
     def list_awaited_names(self, now: float) -> set[str]:
         """Return the names of the workers without whose listing no round closes.
 
-        Those of a pool may have other copies that match a manifest without hashes. They are not awaited past the
-        deadline, because a yield reconnects workers.
+        A designated worker may have other files than its stored registration. Those of a pool may have other copies
+        that match a manifest without hashes. They are not awaited past the deadline, because a yield reconnects them.
         """
         registries = (comparison.registry for comparison in self.comparisons)
         names = {item.registrations[shard].worker for item in registries for shard in item.awaited_shards}
+        names |= self._list_reconnecting_names(now)
+        if now < self._listing_deadline:
+            names |= self._registrant_names - self._reconnection_deadlines.keys()
         if self._may_lack_files and now < self._deadline:
             workers = self._list_unlisted_workers(now, self._timing.straggler_timeout_seconds)
             names.update(worker.name for worker in workers if worker.shard is None)
@@ -185,6 +197,19 @@ class CopyCheck:
         self._pending_times = {worker: self._pending_times.get(worker, now) for worker in self.pending_workers}
         for worker in self._workers.values():
             worker.has_pending_copies = worker in self.pending_workers
+
+    def _update_registrants(self, now: float) -> None:
+        """Only a disconnection before `_listing_deadline` restarts the grace period, which bounds a crash loop."""
+        self._registrant_names = {name for item in self.comparisons for name in item.list_unlisted_registrants()}
+        deadline = min(now, self._listing_deadline) + self._timing.disconnect_grace_seconds
+        self._reconnection_deadlines = {
+            name: self._reconnection_deadlines.get(name, deadline)
+            for name in self._registrant_names
+            if not (name in self._workers and self._workers[name].is_connected)
+        }
+
+    def _list_reconnecting_names(self, now: float) -> set[str]:
+        return {name for name, deadline in self._reconnection_deadlines.items() if now < deadline}
 
     def _iterate_files_without_root_reader(
         self, items: Collection[tuple[int, FileEntry]]

@@ -40,7 +40,7 @@ class Members:
         now: float,
     ) -> None:
         self.workers: dict[str, Worker] = {}
-        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time)
+        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time, now)
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
         self.reporter = ProgressReporter(self.workers, timing, submit_time, now)

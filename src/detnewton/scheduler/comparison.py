@@ -60,6 +60,15 @@ class SnapshotComparison:
         """Return `ShardCopy.listing_digest`."""
         return self._listing_digests.get(worker, "")
 
+    def list_unlisted_registrants(self) -> set[str]:
+        """Return the names of the designated workers whose first listing may show that another's copies are stale."""
+        names = set[str]()
+        for shard in filter(self._copies.get, self.registry.list_inherited_shards()):
+            workers = self._designated_workers[shard]
+            if not any(worker in self._listing_digests for worker in workers):
+                names |= {worker.name for worker in workers} or {self.registry.registrations[shard].worker}
+        return names
+
     def set_report(self, worker: Worker, report: SnapshotFingerprints) -> None:
         if worker not in self.reports or self.reports[worker].digest != report.digest:
             self.reports[worker] = report

@@ -35,6 +35,10 @@ class ShardRegistry:
         """Return the one that defines the shard's files, if any."""
         return None if shard in self.expired_shards or shard in self._replaced_shards else self.registrations.get(shard)
 
+    def list_inherited_shards(self) -> set[str]:
+        """Return those whose registration is from an earlier attempt, and that no listing has repeated since."""
+        return self.registrations.keys() - self._fixed_shards
+
     def record_listing(self, shard: str, files: list[FileEntry], listing: ShardRegistration) -> None:
         """`files` are on the designated worker's disk, with the marker. `listing` has the fingerprints known so far."""
         old = self.registrations.get(shard)
