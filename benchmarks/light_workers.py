@@ -119,7 +119,8 @@ class TimedEngine:
     def set_splits(self, request, splits):
         end_time = max([time.monotonic(), *self._load_times.values()])
         for index, (split, age, *_) in splits.items():
-            self._row_counts[index] = int(split.byte_count // ROW_BYTES)
+            row_count = sum(file.byte_count // ROW_BYTES for file in split.files)
+            self._row_counts[index] = len(range(split.part, row_count, split.part_count))
             self._progress[index] = describe_loaded_split(self._row_counts[index])
             if age == 0 and (key := (request.tag.retrain_id, split.file.path)) not in self._loaded_paths:
                 self._loaded_paths.add(key)
