@@ -177,7 +177,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
 - [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
-- [`replica replace --address` keeps `etcd_listen_url` (partly open)](replica-replace-keeps-etcd-listen-url.md)
+- [`replica replace --address` keeps `etcd_listen_url`](replica-replace-keeps-etcd-listen-url.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
@@ -719,6 +719,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Fault tests that changed in release 0.5.0](changed-tests-0-5.md)
 - [The old queue's tests, ported to the state machine](control-test-successors.md)
 - [The schedule's tests after the control state machine](schedule-test-successors.md)
+- [A request during a rewrite was lost, and long cycles of names had no time](request-during-rewrite.md)
 - [The other tests that release 0.5.0 deleted](other-test-successors.md)
 
 ## Superseded

@@ -114,17 +114,18 @@ class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
     """The attempt's outcome."""
     label: str | None
     coverage: float
-    sampling: Sampling
+    sampling: Sampling | None
+    """None if the model does not state it."""
 
 
-class Decision(enum.StrEnum):
+class OperatorDecision(enum.StrEnum):
     REVERT = "revert"
     OVERRIDE = "override"
     PROMOTION = "promotion"
 
 
 class PublishVersion(ClientCommand, frozen=True):
-    decision: Decision
+    decision: OperatorDecision
     source: TrainedVersion
     named_version: int
     """`source.version`, or the copy of it that the client named."""
