@@ -73,6 +73,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate checks each segment's clicks](gate-segments.md)
 - [A column that turns into one new value](gate-default-values.md)
 - [Snapshots that contradict each other](gate-contradictions.md)
+- [Faults that a second change excused](gate-combined-faults.md)
 - [A categorical column has a stored type](category-types.md)
 - [A missing number is replaced by its column's origin](column-origins.md)
 - [A vector's shape comes from its container, and its type from itself](vector-shapes.md)

@@ -48,3 +48,9 @@ Each gives every replica the etcd data of the time when the retrain was queued, 
 when a cancellation's blobs are stored, when its transaction is applied, and after its confirmation. It then either kills the leader and
 empties its disk, or resumes it after an election. The cancellation is absent after the first stage, and complete after the other two.
 A planted defect that omits the model's document from the commit fails the test.
+
+## A corrupt superseded root stayed on the disk
+
+One of the twelve clusters of the long fault run (seed 1) missed the 60 s limit for a repair, and then failed its audit. The damage had hit the header of a
+superseded root. The peers had deleted their copies, and without its header the blob counted as an orphan, which is kept for two passes and another version, or for 15 minutes.
+The assumption was that a blob's own bytes say whether it is superseded. A corrupt blob that nothing refers to is now collected in the next pass, whatever it was.

@@ -29,6 +29,8 @@ class Archive:
         self.local = local
         self.index = local.index
         self.peers = peers
+        self.corrupt_digests: set[str] = set()
+        """The local blobs that a scrub has found corrupt, until they are replaced or deleted."""
         self.repaired_count = 0
         """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
         self.document_blobs: Mapping[str, bytes] = {}

@@ -118,6 +118,7 @@ class GarbageCollector:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
         now = _OrphanObservation(self._follower.head.version, time.monotonic())
         obsolete = unreferenced & (self._obsolete_times.keys() | self._local.get_superseded_digests())
+        obsolete |= unreferenced & self._archive.corrupt_digests  # No commit can count on such a copy.
         self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - obsolete}
         return obsolete | {
             digest

@@ -20,7 +20,6 @@ class Repairer:
     def __init__(self, archive: Archive) -> None:
         self._archive = archive
         self._index = archive.index
-        self._corrupt_digests: set[str] = set()
         self._corrupt_versions: set[int] = set()
 
     async def repair_recent_versions(self) -> None:
@@ -36,10 +35,10 @@ class Repairer:
                 self._corrupt_versions.discard(version)
             except HistoryUnavailableError as error:
                 logger.error("%s", error)
-        for digest in sorted(self._corrupt_digests):
+        for digest in sorted(self._archive.corrupt_digests):
             is_present = await asyncio.to_thread(self._index.blobs.has_blob, digest)
             if not is_present or await self._archive.repair_blob(digest):
-                self._corrupt_digests.discard(digest)
+                self._archive.corrupt_digests.discard(digest)
         try:
             await self._fetch_missing_documents()
         finally:
@@ -60,8 +59,8 @@ class Repairer:
                 await asyncio.to_thread(self._index.blobs.verify_blob, digest)
             except CorruptFileError as error:
                 logger.error("%s", error)
-                self._corrupt_digests.add(digest)
-        if self._corrupt_digests or self._corrupt_versions:
+                self._archive.corrupt_digests.add(digest)
+        if self._archive.corrupt_digests or self._corrupt_versions:
             await self.repair_all_files()
 
     def _scrub_entries(self, versions: range) -> set[int]:
