@@ -65,6 +65,7 @@ class LeaderTerm:
         self.log = log
         self.state = state
         """Outside `lock_writes`, it may have a change that is still being saved. Clients are never shown it."""
+        self.saved_state = state
         self.config = config
         self.changes = ChangeNotifier()
         self.lister = WindowLister(config)
@@ -187,7 +188,7 @@ class LeaderTerm:
             state = stored
             raise
         finally:
-            self.state = state
+            self.state = self.saved_state = state
             self.changes.notify_waiters()
         for retrain in stored.list_unfinished():
             if (current := state.retrains.get(retrain.id)) and current.is_finished:
