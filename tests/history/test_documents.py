@@ -161,7 +161,7 @@ async def test_removed_model_has_no_channels_and_keeps_its_versions(start_replic
 async def test_superseded_root_with_a_corrupt_header_is_collected(start_replicas):
     [replica] = await start_replicas(1, scrub_interval_hours=0.05 / 3600, maintenance_interval_seconds=0.05)
     await replica.log.save_documents({"a": b"1"}, FENCE)
-    path = replica.index.blobs.get_path(replica.index.state.head.root_digest)
+    path = replica.index.blobs.get_path(replica.index.read_state().head.root_digest)
     await replica.log.save_documents({"a": b"2"}, FENCE)
     await wait_until_async(lambda: not path.exists())
     path.write_bytes(b"corrupt header")

@@ -81,7 +81,7 @@ class ExpectedWorkers:
             return replace(worker, state=state, error=errors.get(worker.worker, ""))
 
         # A disconnected worker is listed as unresponsive until that is recorded, because only then can it be forgotten.
-        state, connected = self._term.state, describe_connections(self._hub.get_workers())
+        state, connected = self._term.saved_state, describe_connections(self._hub.get_workers())
         departed = describe_connections(self._departed_workers)
         names |= {item.worker for item in departed} - {item.worker for item in connected}
         workers = merge_workers(state, departed + connected, time.time()).values()
