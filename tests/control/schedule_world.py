@@ -38,9 +38,9 @@ class ScheduleWorld(World):
         settings = ScheduleSettings(enabled=True, **fields) if pattern else None
         self.apply(commands.SetSchedule(DEFAULT_MODEL, settings, revision=self.state.revision))
 
-    def fire_due_time(self, hour, writes_files=True, listing_seconds=0):
+    def fire_due_time(self, hour, writes_files=True, delay_seconds=0, listing_seconds=0):
         """Return the id of the retrain that is due at `hour`."""
-        self.now = compute_unix_time(hour)
+        self.now = compute_unix_time(hour) + delay_seconds
         request = find_due_retrain(self.state, CONFIG, DEFAULT_MODEL, None, self.now).request
         if writes_files:
             self.write_files(request.snapshot.name)

@@ -96,5 +96,5 @@ def test_schedule_follows_a_renamed_counter_after_allow_older_and_a_pattern_for_
 def test_due_time_fires_if_its_listing_outlasts_the_interval():
     world = ScheduleWorld()
     for hour in (1, 2):
-        retrain_id = world.fire_due_time(hour, listing_seconds=3600)
+        retrain_id = world.fire_due_time(hour, delay_seconds=3599 - compute_unix_time(hour) % 3600, listing_seconds=2)
         assert [retrain.id for retrain in world.state.list_running()] == [retrain_id]

@@ -88,9 +88,13 @@ async def test_resubmitted_retrain_changes_its_files_only_after_an_older_snapsho
     retrain_id = await leader.submit_retrain()
     async with leader.watch_files() as watcher:
         assert await watcher.wait_until_confirmed()
+    first_attempt = leader.term.state.retrains[retrain_id].attempt
     (tmp_path / "hour-1/a.parquet").write_text("other rows")
     async with leader.watch_files() as watcher:
-        assert not await watcher.wait_until_confirmed()
+        assert await watcher.wait_until_confirmed()
+    second_attempt = leader.term.state.retrains[retrain_id].attempt
+    assert (first_attempt.number, second_attempt.number) == (1, 2)
+    assert first_attempt.files.digest != second_attempt.files.digest
     assert list(leader.term.state.retrains) == [retrain_id]
 
 

@@ -32,7 +32,7 @@ class DueListing(NamedTuple):
     listing: Listing
     discovery: Discovery | None = None
     started_at: float | None = None
-    """The Unix time of that call. Its due time fires even if the listing or an earlier write outlasts the interval."""
+    """The Unix time of that call. For `deadline_seconds`, its due time fires even after the interval has ended."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,7 +55,9 @@ def plan_commands(
     """Return the next commands. Which attempts run is decided only when nothing else is due; see `apply_plan`."""
     planned: list[Command] = [commands.RecordListing(*key, listing) for key, listing in observations.listings.items()]
     for name, listed in observations.due_listings.items():
-        due = find_due_retrain(state, config, name, listed.discovery, listed.started_at or now)
+        started_at = listed.started_at or now
+        is_expired = now - started_at > config.timing.deadline_seconds
+        due = find_due_retrain(state, config, name, listed.discovery, now if is_expired else started_at)
         if due is not None and due.request.compute_id() == listed.retrain_id:
             planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time))
     if observations.returned_ids and not planned:
