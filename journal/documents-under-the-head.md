@@ -54,3 +54,8 @@ A planted defect that omits the model's document from the commit fails the test.
 One of the twelve clusters of the long fault run (seed 1) missed the 60 s limit for a repair, and then failed its audit. The damage had hit the header of a
 superseded root. The peers had deleted their copies, and without its header the blob counted as an orphan, which is kept for two passes and another version, or for 15 minutes.
 The assumption was that a blob's own bytes say whether it is superseded. A corrupt blob that nothing refers to is now collected in the next pass, whatever it was.
+
+## Two timing defects that the tests found
+
+- A due time was made to fire even if its listing outlasted the interval, because short intervals lost due times. A leader that was blocked for three hours then fired the stale hour. The start of the listing now counts for at most `deadline_seconds`.
+- After a listing had found a changed file, the earlier confirmation stood until a thread had computed the deleted files. One test failed once, under load. The confirmation is now revoked before that thread starts.

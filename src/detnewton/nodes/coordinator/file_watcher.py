@@ -134,6 +134,7 @@ class FileWatcher:
             return
         deleted_files: list[FileEntry] | None = []
         if not self._compare_files(current):
+            self._deleted_files = None  # Revoke the confirmation before other tasks can run.
             deleted_files = await run_in_daemon_thread(_find_deleted_files, self.listing, current)
         self._deleted_files = deleted_files if request_count == self._request_count else None
 
