@@ -1,7 +1,7 @@
 """What the leader and the relays cost a retrain: before loading starts, during it, and between rounds.
 
-This process is a real replica, on the last two of the available cores. The relays are real processes, and share the
-other cores with the workers of `light_workers`. Every connection uses TLS. The layouts are:
+This process is a real replica, on the last `--leader-cores` available cores. The relays are real processes, and share
+the other cores with the workers of `light_workers`. Every connection uses TLS. The layouts are:
 
     shared       the leader lists a directory of sparse Parquet files
     file-shards  each file is on two workers' disks, and the leader has a manifest with one shard for each file
@@ -10,6 +10,9 @@ other cores with the workers of `light_workers`. Every connection uses TLS. The 
     python -m benchmarks.leader_scale --layout shared --files 20000
     python -m benchmarks.leader_scale --layout file-shards --files 3200 --window 24 --file-megabytes 34
     python -m benchmarks.leader_scale --workers 4000 --files 500000 --file-megabytes 26 --load-seconds 30
+    python -m benchmarks.leader_scale --files 3200 --window 168 --file-megabytes 34
+
+The last two need about 24 cores for the workers, or 2 with `--scripted-sites`.
 """
 
 import argparse
@@ -24,6 +27,7 @@ import threading
 import time
 import traceback
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -34,13 +38,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
+from benchmarks.light_sites import run_site
 from benchmarks.light_workers import FEATURE_NAMES, ONE_WAY_SECONDS, ROW_BYTES, SPEC, Workload, run_workers
 from detnewton import Client
 from detnewton.cluster.nodes import RelayNode
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.state import open_state_directory
 from detnewton.cluster.topology import Topology, build_config
-from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.manifest import write_manifest
 from detnewton.data.synthetic.rows import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
@@ -53,7 +57,7 @@ from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
 from tests.support.models import build_model
 
-PROBE_SECONDS, SAMPLE_SECONDS = 0.005, 0.02
+PROBE_SECONDS, SAMPLE_SECONDS = 0.01, 0.02
 STALL_COUNT = 3
 IDLE_SECONDS = 1.0
 """After each retrain. Its stalls count for that retrain."""
@@ -77,7 +81,7 @@ class LeaderProbe:
         self._hub, self._relay, self._arrival_times = leader.hub, relay, {}
         self._cause_time = 0.0
         """The arrival of the last message that the state machine has used. A late duplicate does not count."""
-        self._stored_digests = set()
+        self._stored_digests, self._excluded_clocks = set(), []
         self._observe_calls(leader, "handle_message", self._record_arrival)
         self._observe_calls(Worker, "set_inventory", lambda _, _worker, message, *_rest: self._record_use(message))
         self._observe_calls(
@@ -89,9 +93,18 @@ class LeaderProbe:
         self._observe_calls(leader.hub, "set_assignment", lambda _, assignment: assignment and self.add_sample())
         self._observe_calls(leader.hub, "set_request", self._record_request)
 
+    def get_cpu_seconds(self):
+        """Return the CPU time of this process, without that of the sampling thread and of the client's thread."""
+        return time.process_time() - sum(map(time.clock_gettime, self._excluded_clocks))
+
+    def exclude_thread(self):
+        self._excluded_clocks.append(time.pthread_getcpuclockid(threading.get_ident()))
+
     def add_sample(self):
         relay_seconds = sum(self._relay.cpu_times()[:2]) if self._relay else 0.0
-        self.samples.append(Sample(time.monotonic(), time.process_time(), relay_seconds, *self._hub.get_byte_counts()))
+        self.samples.append(
+            Sample(time.monotonic(), self.get_cpu_seconds(), relay_seconds, *self._hub.get_byte_counts())
+        )
 
     async def measure_stalls(self):
         """A stall is attributed to the garbage collector, or to the lines that were sampled most often during it."""
@@ -106,6 +119,7 @@ class LeaderProbe:
                 self.stalls.append((seconds, "collection" if is_collection else lines))
 
     def _sample_lines(self):
+        self.exclude_thread()
         while True:
             time.sleep(SAMPLE_SECONDS)
             for top_frame in (
@@ -204,6 +218,8 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
     }
     async with open_replica(config, config.coordinators[0].name) as replica, asyncio.TaskGroup() as group:
         probe, leader = LeaderProbe(replica.leader, relay), replica.leader
+        executor = ThreadPoolExecutor(1, initializer=probe.exclude_thread)
+        call_client = partial(asyncio.get_running_loop().run_in_executor, executor)
         await replica.history.catch_up()
         tasks = [group.create_task(replica.run()), group.create_task(probe.measure_stalls())]
         while len(leader.hub.get_workers()) < workload.worker_count:
@@ -212,15 +228,22 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
         for index in range(workload.window - 1, workload.window - 1 + arguments.retrains):
             probe.samples, probe.delays, probe.commits, probe.stalls = [], [], [], []
             probe.add_sample()
-            retrain_id = await run_in_daemon_thread(partial(client.submit_retrain, f"hour-{index:03}", **options))
-            status = await run_in_daemon_thread(client.wait_for_retrain, retrain_id)
+            retrain_id = await call_client(partial(client.submit_retrain, f"hour-{index:03}", **options))
+            status = await call_client(client.wait_for_retrain, retrain_id)
             seconds = time.monotonic() - probe.samples[0].time
+            cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds
             assert status.state == "published", status.reason
-            assert (await run_in_daemon_thread(client.get_model)).coverage == 1
+            assert (await call_client(client.get_model)).coverage == 1
             while leader._runner:
                 await asyncio.sleep(0.1)
             await asyncio.sleep(IDLE_SECONDS)
-            print(f"hour-{index:03}: {status.reason}, {seconds:.1f} s")
+            total_cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds
+            worker_seconds = 2 * ONE_WAY_SECONDS + max(workload.load_seconds, workload.round_seconds)
+            worker_seconds += (status.round_count - 1) * workload.round_seconds
+            print(
+                f"hour-{index:03}: {status.reason}, {seconds:.1f} s, {seconds - worker_seconds:.2f} s without the "
+                f"workers' time; leader CPU {cpu_seconds:.2f} s, {total_cpu_seconds:.2f} s with the renewal"
+            )
             print_measurements(probe, start_times)
         for task in tasks:
             task.cancel()
@@ -238,12 +261,13 @@ def run_benchmark(stack, arguments):
         round_seconds=arguments.round_seconds,
     )
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    data_directory = arguments.data_directory or directory / "data"
     overrides = {"logging": {"level": "error"}}
     topology = Topology(
         site_count=workload.site_count, relays_per_site=int(arguments.relays), tls=True, overrides=overrides
     )
     state = stack.enter_context(open_state_directory(directory / "state"))
-    config = build_config(topology, state, stack.enter_context(PortReservations()), str(directory / "data"))
+    config = build_config(topology, state, stack.enter_context(PortReservations()), str(data_directory))
     hosts = ({node.name: [HOST] for node in nodes} for nodes in (config.coordinators, config.relays))
     create_credentials(state.credential_directory, replicas=next(hosts), relays=next(hosts))
     sites = map(topology.get_site_name, range(workload.site_count))
@@ -257,14 +281,18 @@ def run_benchmark(stack, arguments):
         stack.callback(process.kill)
         return psutil.Process(process.pid)
 
-    os.sched_setaffinity(0, cores[:-2])
-    relays = [start_process(RelayNode(relay.name).run, config) for relay in config.relays]
-    start_times, count = context.RawArray("d", workload.worker_count), arguments.worker_processes
-    for index in range(count):
-        start_process(run_workers, config, workload, range(index, workload.worker_count, count), start_times)
-    os.sched_setaffinity(0, cores[-2:])
     for index in range(workload.window - 1 + arguments.retrains):
-        write_snapshot(directory / "data" / f"hour-{index:03}", workload)
+        if not (snapshot_directory := data_directory / f"hour-{index:03}").exists():
+            write_snapshot(snapshot_directory, workload)
+    os.sched_setaffinity(0, cores[: -arguments.leader_cores] or cores)
+    start_times, count = context.RawArray("d", workload.worker_count), arguments.worker_processes
+    if arguments.scripted_sites:
+        relays = [start_process(run_site, config, workload, index, start_times) for index in range(workload.site_count)]
+    else:
+        relays = [start_process(RelayNode(relay.name).run, config) for relay in config.relays]
+        for index in range(count):
+            start_process(run_workers, config, workload, range(index, workload.worker_count, count), start_times)
+    os.sched_setaffinity(0, cores[-arguments.leader_cores :])
     run_until_signal(measure_retrains(config, workload, arguments, next(iter(relays), None), start_times))
 
 
@@ -281,6 +309,9 @@ if __name__ == "__main__":
     parser.add_argument("--retrains", type=int, default=3)
     parser.add_argument("--curvature", default="auto")
     parser.add_argument("--worker-processes", type=int, default=3)
+    parser.add_argument("--scripted-sites", action="store_true", help="use `light_sites`; only for the shared layout")
+    parser.add_argument("--leader-cores", type=int, default=2)
+    parser.add_argument("--data-directory", type=Path, help="keeps the snapshots for another run with the same files")
     raise_descriptor_limit()
     threadpool_limits(1)
     with contextlib.ExitStack() as exit_stack:

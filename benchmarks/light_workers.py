@@ -101,6 +101,15 @@ class SharedRows:
         return task, *WorkerStep("sender", "", 1).evaluate(own_task, blob, 0, SPEC.rows_per_shard, rows, is_supplement)
 
 
+def scale_evaluation(evaluation, worker, row_count):
+    """Return the contribution of `worker` for `row_count` rows, and its Hessian if the task expects one."""
+    (task, result, hessian), scale = evaluation, row_count / SPEC.rows_per_shard
+    terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
+    terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
+    hessian = scale * hessian if task.expects_hessian(worker, result.is_supplement) else None
+    return replace(result, worker=worker, terms=terms, moments=moments), hessian
+
+
 @cache
 def describe_loaded_split(row_count):
     return SplitProgress(1.0, SplitSummary("0" * 32, *[row_count] * 5, SPEC.click_rate * row_count), None, True)
@@ -161,14 +170,11 @@ class TimedEngine:
         if seconds > 0 or not evaluation.done():
             asyncio.get_running_loop().call_later(max(seconds, 0.02), self._finish_part, number, evaluation)
             return
-        splits, (task, result, hessian) = sorted(self._parts.pop(number)), evaluation.result()
-        scale = sum(map(self._row_counts.get, splits)) / SPEC.rows_per_shard
-        terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
-        terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
-        hessian = scale * hessian if task.expects_hessian(self._name, result.is_supplement) else None
-        self._on_result(
-            number, PartResult(splits, replace(result, worker=self._name, terms=terms, moments=moments), hessian)
+        splits = sorted(self._parts.pop(number))
+        contribution, hessian = scale_evaluation(
+            evaluation.result(), self._name, sum(map(self._row_counts.get, splits))
         )
+        self._on_result(number, PartResult(splits, contribution, hessian))
 
 
 class LightWorker:
