@@ -18,8 +18,8 @@ from tests.optimizer.datasets import generate_hour
 from tests.optimizer.driver import Driver
 
 
-def record_rounds(feature_count):
-    driver, sizes = Driver(), {"shard_count": 4, "rows_per_shard": 150_000, "feature_count": feature_count}
+def record_rounds(row_count, feature_count):
+    driver, sizes = Driver(), {"shard_count": 4, "rows_per_shard": row_count, "feature_count": feature_count}
     return [driver.run_retrain(generate_hour(hour, click_rate=0.3, **sizes, **REGIONAL)) for hour in (0, 1)][1].rounds
 
 
@@ -35,8 +35,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, nargs="+", default=[200, 1000, 4000])
     parser.add_argument("--features", type=int, default=400)
+    parser.add_argument("--rows", type=int, default=150_000, help="of each worker")
     arguments = parser.parse_args()
-    rounds = record_rounds(arguments.features)
+    rounds = record_rounds(arguments.rows, arguments.features)
     for count in arguments.workers:
         calls = (partial(apply_round, r.state, r.reference, repeat_responses(r.inputs, count)) for r in rounds)
         medians = (sorted(timeit.repeat(call, timer=time.process_time, number=1, repeat=5))[2] for call in calls)

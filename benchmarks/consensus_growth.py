@@ -29,7 +29,7 @@ async def write_and_report(replicas, seconds):
             await asyncio.gather(*(store.transact([], [Put("key", value)]) for _ in range(WRITES_PER_SECOND)))
             assert (await store.get("key")).value == value
             await asyncio.sleep(start_time + second - time.monotonic())
-            if second % REPORT_SECONDS == 0:
+            if second % REPORT_SECONDS == 0 or second == seconds:
                 database_bytes = (directory / "member/snap/db").stat().st_size
                 log_bytes = sum(path.stat().st_size for path in directory.glob("member/wal/*"))
                 print(

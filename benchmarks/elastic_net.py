@@ -1,4 +1,4 @@
-"""`train` against Spark MLlib on a table with a vector column, and against glum with an elastic net.
+"""`train` against Spark MLlib on a table with a vector column, and against glum or scikit-learn with an elastic net.
 
     python -m venv ~/peers && ~/peers/bin/pip install glum pyarrow pyspark
     taskset -c 0-3 python -m benchmarks.elastic_net spark glum --peer-python ~/peers/bin/python
@@ -10,6 +10,7 @@ import argparse
 import json
 import subprocess
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,7 @@ from benchmarks.training_runs import MAX_GAP, Run, generate_shards, list_files, 
 from tests.support.reference import compute_objective, read_dataset
 
 SPARK_PENALTIES = [(1e-3, 0.0), (5e-4, 5e-4)]
-GLUM_PENALTIES = [(1e-6, 1e-6), (1e-6, 1e-5), (1e-6, 1e-4), (1e-4, 1e-3), (0.0, 1e-4)]
+LIBRARY_PENALTIES = [(1e-6, 1e-6), (1e-6, 1e-5), (1e-6, 1e-4), (1e-4, 1e-3), (0.0, 1e-4)]
 """Pairs of l2 and l1."""
 
 
@@ -68,19 +69,19 @@ def compare_with_spark(location, dataset, directory, arguments):
         assert excess <= MAX_GAP + (ratio - 1) ** 2
 
 
-def compare_with_glum(location, dataset, directory, arguments):
-    for l2, l1 in GLUM_PENALTIES:
+def compare_with_library(library, location, dataset, directory, arguments):
+    for l2, l1 in [arguments.penalty] if arguments.penalty else LIBRARY_PENALTIES:
         options = [location, directory / "model.json", f"--workers={arguments.workers}"]
         round_count = train_model(*options, f"--l2={l2 or 1e-6}")[0].iteration_count
         print(f"l2 {l2:g}, l1 {l1:g}; {round_count} rounds with l2 {l2 or 1e-6:g} alone")
         own_run = train_model(*options, f"--l2={l2}", f"--l1={l1}")[0]
         peer_run = Run(
-            *call_peer(arguments.peer_python, "glum", location, f"--l2={l2}", f"--l1={l1}", "--tolerance=1e-9")
+            *call_peer(arguments.peer_python, library, location, f"--l2={l2}", f"--l1={l1}", "--tolerance=1e-9")
         )
-        assert compare_runs("glum", [own_run], [peer_run], dataset, l2, l1) <= MAX_GAP
+        assert compare_runs(library, [own_run], [peer_run], dataset, l2, l1) <= MAX_GAP
 
 
-COMPARISONS = {"spark": compare_with_spark, "glum": compare_with_glum}
+COMPARISONS = {"spark": compare_with_spark, **{name: partial(compare_with_library, name) for name in ("glum", "scikit-learn")}}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -92,6 +93,7 @@ if __name__ == "__main__":
     parser.add_argument("--workers", type=int, default=8, help="for the comparison with glum")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--data-directory", type=Path, help="use these Parquet files, with a column named label")
+    parser.add_argument("--penalty", type=float, nargs=2, metavar=("L2", "L1"), help="for glum and scikit-learn")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         scratch_directory = Path(temporary_directory)

@@ -1,4 +1,4 @@
-"""Write a table with PySpark, or fit an elastic net with MLlib or glum, and print the result as JSON.
+"""Write a table with PySpark, or fit an elastic net with MLlib, glum or scikit-learn; print JSON.
 
 It runs in the peers' own environment; see benchmarks/elastic_net.py. Imports and the JVM's start are not timed.
 """
@@ -67,7 +67,18 @@ def fit_glum(paths, arguments):
     return time.perf_counter() - start_time, [*model.coef_, model.intercept_], int(model.n_iter_)
 
 
-ACTIONS = {"write": write_vectors, "spark": fit_spark, "glum": fit_glum}
+def fit_scikit_learn(paths, arguments):
+    from sklearn.linear_model import LogisticRegression
+
+    penalty, start_time = arguments.l1 + arguments.l2, time.perf_counter()
+    features, labels = read_files(paths, np.float64)
+    options = {"solver": "saga", "tol": arguments.tolerance, "max_iter": 1000, "random_state": 0}
+    model = LogisticRegression(C=1 / (penalty * len(labels)), l1_ratio=arguments.l1 / penalty, **options)
+    model.fit(features, labels)
+    return time.perf_counter() - start_time, [*model.coef_[0], *model.intercept_], int(model.n_iter_[0])
+
+
+ACTIONS = {"scikit-learn": fit_scikit_learn, "write": write_vectors, "spark": fit_spark, "glum": fit_glum}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

@@ -26,7 +26,6 @@ from detnewton.security.authority import issue_credentials
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME
 from tests.support.waiting import wait_until
 
-ROW_COUNT = 2_000_000
 FEATURE_COUNT = 20
 WORKER_COUNT = 4
 IDLE_SECONDS = 4
@@ -106,10 +105,12 @@ def measure_cluster(directory, files, generator):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--files", type=int, nargs="+", default=[80, 20_000])
     arguments = parser.parse_args()
-    for file_count in 80, 20_000:
+    for file_count in arguments.files:
         with tempfile.TemporaryDirectory() as directory:
-            files = write_files(Path(directory, "files"), [ROW_COUNT // file_count] * file_count, FEATURE_COUNT)
+            files = write_files(Path(directory, "files"), [arguments.rows // file_count] * file_count, FEATURE_COUNT)
             for index in range(arguments.repeats):
                 measure_cluster(Path(directory, str(index)), files, random.Random(index))
 

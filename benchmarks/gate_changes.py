@@ -115,12 +115,12 @@ class Impressions:
         return float(np.mean(np.logaddexp(0, margins) - self._probabilities * margins))
 
 
-def run_setting(seed, hour_count):
+def run_setting(seed, hour_count, max_cell_count):
     """Return (group, is_published, true relative increase of the log-loss) for each compared retrain."""
     generator, results = np.random.default_rng(seed), []
     impressions, holdout_fraction = Impressions(generator), float(generator.choice([0, 0, 0.01, 0.2]))
     parameter_count = impressions.feature_count + impressions.campaign_count
-    max_row_count = min(200_000, MAX_CELL_COUNT // parameter_count)
+    max_row_count = min(200_000, max_cell_count // parameter_count)
 
     def write_hour(snapshot, row_count):
         (directory := cluster.data_directory / snapshot).mkdir(parents=True)
@@ -174,4 +174,4 @@ def run_setting(seed, hour_count):
 
 
 if __name__ == "__main__":
-    run_study(run_setting, __doc__, default_setting_count=20)
+    run_study(run_setting, __doc__, default_setting_count=20, default_cell_count=MAX_CELL_COUNT)

@@ -17,7 +17,7 @@ from tests.verdicts.trainer import Trainer
 MAX_CELL_COUNT = 30_000_000
 
 
-def run_setting(seed, hour_count):
+def run_setting(seed, hour_count, max_cell_count):
     """Return (group, is_published, true relative increase of the log-loss) for each retrain after a model's first."""
     threadpool_limits(1)
     generator, results = np.random.default_rng(seed), []
@@ -27,7 +27,7 @@ def run_setting(seed, hour_count):
     is_weighted, holdout_fraction = generator.random() < 0.5, float(generator.choice([0, 0, 0.01, 0.2]))
     population = Population(seed, feature_count, click_rate)
     row_share = click_rate + sampling_rate * (1 - click_rate)
-    max_row_count = min(3_000_000, MAX_CELL_COUNT // feature_count)
+    max_row_count = min(3_000_000, max_cell_count // feature_count)
     settings = {"holdout_fraction": holdout_fraction, "negative_sampling_rate": 1.0 if is_weighted else sampling_rate}
 
     def run_hour(trainer, row_count, group):
@@ -60,4 +60,4 @@ def run_setting(seed, hour_count):
 
 
 if __name__ == "__main__":
-    run_study(run_setting, __doc__, default_setting_count=40)
+    run_study(run_setting, __doc__, default_setting_count=40, default_cell_count=MAX_CELL_COUNT)

@@ -29,21 +29,23 @@ def print_table(results, prefix=""):
         print(f"| {prefix}{group} | {' | '.join(cells)} |", flush=True)
 
 
-def run_study(run_setting, description, default_setting_count):
+def run_study(run_setting, description, default_setting_count, default_cell_count):
     """Print each setting's rows of the table as it ends, and then the totals.
 
-    `run_setting(seed, hour_count)` returns (group, is_published, true relative increase of the log-loss) by retrain.
+    `run_setting(seed, hour_count, max_cell_count)` returns, by retrain, (group, is_published, true relative increase of
+    the log-loss).
     """
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--settings", type=int, default=default_setting_count)
     parser.add_argument("--hours", type=int, default=168)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--cells", type=int, default=default_cell_count, help="of the largest hour")
     arguments = parser.parse_args()
     seeds, all_results = range(arguments.first_seed, arguments.first_seed + arguments.settings), []
     print("Published of all models, by the true increase of the log-loss:", ", ".join(INCREASE_CLASSES))
     with ProcessPoolExecutor(arguments.processes) as executor:
-        setting_results = executor.map(partial(run_setting, hour_count=arguments.hours), seeds)
+        setting_results = executor.map(partial(run_setting, hour_count=arguments.hours, max_cell_count=arguments.cells), seeds)
         for seed, results in zip(seeds, setting_results, strict=True):
             print_table(results, prefix=f"seed {seed}, ")
             all_results += results

@@ -18,7 +18,6 @@ from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
 from tests.history.replicas import create_replicas
 
-HOUR_COUNT = 720
 ROUND_COUNT = 5
 RECORD_BYTES = 100_000
 READER_COUNT = 1000
@@ -53,16 +52,16 @@ async def time_waiting_readers(leader, follower):
     )
 
 
-async def run_month(directory):
+async def run_month(directory, hour_count):
     async with open_sqlite_store(directory) as store:
         replicas = await create_replicas(
             directory, store, 3, max_record_bytes=10 * 2**20, maintenance_interval_seconds=1
         )
         await asyncio.gather(*(replica.start() for replica in replicas))
-        for hour in range(1, HOUR_COUNT + 1):
+        for hour in range(1, hour_count + 1):
             commit = await run_retrain(replicas[0], hour)
             assert (await replicas[2].log.read_channel(Channel.PUBLISHED)).decode_model() == commit.model
-            if hour % 120 == 0:
+            if hour % 120 == 0 or hour == hour_count:
                 await print_usage(hour, replicas[2])
         await time_waiting_readers(replicas[0], replicas[2])
         for replica in replicas:
@@ -70,6 +69,7 @@ async def run_month(directory):
 
 
 if __name__ == "__main__":
-    argparse.ArgumentParser(description=__doc__).parse_args()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hours", type=int, default=720)
     with tempfile.TemporaryDirectory() as temporary_directory:
-        uvloop.run(run_month(Path(temporary_directory)))
+        uvloop.run(run_month(Path(temporary_directory), parser.parse_args().hours))

@@ -15,6 +15,7 @@ from benchmarks.light_workers import (
     ONE_WAY_SECONDS,
     ROW_BYTES,
     SharedRows,
+    answer_listing_request,
     describe_loaded_split,
     scale_evaluation,
 )
@@ -38,21 +39,21 @@ class ScriptedWorker:
 
     def __init__(self, name, workload, rows, send_message):
         self.name, self.start_time = name, math.nan
-        self._workload, self._rows, self._send_message = workload, rows, send_message
+        self.workload, self._rows, self.send_message = workload, rows, send_message
         self._seconds_per_byte = workload.load_seconds * workload.worker_count / workload.file_count
         self._seconds_per_byte /= workload.file_byte_count
         self._part_numbers, self._snapshot_keys = itertools.count(), {}
         self._byte_counts, self._row_counts, self._reported_keys = {}, {}, set()
-        self._assignment = self._allocation = self._request = None
+        self.assignment = self._allocation = self._request = None
         self._load_end_time = self._report_time = 0.0
 
     def set_assignment(self, assignment):
-        if assignment and self._assignment and assignment.epoch != self._assignment.epoch:
+        if assignment and self.assignment and assignment.epoch != self.assignment.epoch:
             self._reported_keys = set()
-        self._assignment, self._allocation, self._request = assignment or self._assignment, None, None
+        self.assignment, self._allocation, self._request = assignment or self.assignment, None, None
 
     def send_inventory(self):
-        assignment, self.start_time = self._assignment, math.nan
+        assignment, self.start_time = self.assignment, math.nan
         inventory = Inventory(
             retrain_id=assignment.retrain_id,
             assignment_number=assignment.number,
@@ -62,7 +63,7 @@ class ScriptedWorker:
             feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
             thread_count=2,
         )
-        self._send_message(inventory)
+        self.send_message(inventory)
 
     def set_allocation(self, allocation, now):
         self._allocation, self._open_keys = allocation, None
@@ -74,7 +75,7 @@ class ScriptedWorker:
                 row_count = sum(file.byte_count // ROW_BYTES for file in split.files)
                 self._row_counts[task.key] = len(range(split.part, row_count, split.part_count))
                 self._byte_counts[task.key] = split.byte_count
-                self._snapshot_keys.setdefault(self._assignment.snapshots[task.age], []).append(task.key)
+                self._snapshot_keys.setdefault(self.assignment.snapshots[task.age], []).append(task.key)
                 seconds = self._seconds_per_byte * split.byte_count * (task.age == 0)
                 self._load_end_time = max(self._load_end_time, now) + seconds
 
@@ -88,17 +89,17 @@ class ScriptedWorker:
             return
         if self._open_keys is None:
             self._list_open_tasks()
-        round_share = (now - self._request_time) / self._workload.round_seconds
+        round_share = (now - self._request_time) / self.workload.round_seconds
         if now >= self._load_end_time:
             is_supplement = bool(self._answered_splits) or not allocation.needs_step
             if self._open_keys and round_share >= 1 and self._send_part(self._open_keys, is_supplement, False):
                 self._open_keys = {}
             backups = self._backup_keys.items()
             self._backup_keys = {index: key for index, key in backups if not self._send_part({index: key}, True, True)}
-        if now >= self._report_time + self._assignment.report_seconds * (1 if self._open_keys else IDLE_REPORT_FACTOR):
+        if now >= self._report_time + self.assignment.report_seconds * (1 if self._open_keys else IDLE_REPORT_FACTOR):
             loaded_byte_count = self._byte_count - max(self._load_end_time - now, 0.0) / self._seconds_per_byte
             report = WorkerProgress(
-                retrain_id=self._assignment.retrain_id,
+                retrain_id=self.assignment.retrain_id,
                 worker=self.name,
                 request_digest=request.tag.request_digest,
                 allocation_number=allocation.number,
@@ -106,7 +107,7 @@ class ScriptedWorker:
                 elapsed_seconds=now - self._request_time,
             )
             self._report_time = now
-            self._send_message(report)
+            self.send_message(report)
 
     def _list_open_tasks(self):
         tasks, backup_role = self._allocation.tasks, TaskRole.BACKUP
@@ -136,9 +137,7 @@ class ScriptedWorker:
         contributions = [replace(contribution, part_number=next(self._part_numbers))]
         part = Part(sorted(keys), is_backup, is_backup, summaries)
         self._answered_splits.update(keys)
-        self._send_message(
-            Submission(tag=self._request.tag, contributions=contributions, parts=[part], hessian=hessian)
-        )
+        self.send_message(Submission(tag=self._request.tag, contributions=contributions, parts=[part], hessian=hessian))
         return True
 
 
@@ -160,6 +159,10 @@ class ScriptedHub:
     def set_request(self, request, reference_blob):
         for worker in self._workers.values():
             worker.set_request(request, reference_blob, time.monotonic())
+
+    def send_listing_request(self, request):
+        worker = self._workers[request.worker]
+        answer_listing_request(request, worker.assignment, worker.workload, worker.send_message)
 
     def is_subscribed(self, _worker):
         return True

@@ -28,6 +28,7 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.retrain.messages import ListingReport
 from detnewton.scheduler.messages import Holding, Inventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
@@ -36,6 +37,8 @@ SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, cl
 FEATURE_NAMES = SPEC.get_feature_names()
 ROW_BYTES = 1600
 FINGERPRINT_SECONDS = 0.003
+LISTING_SECONDS = 2e-5
+"""Both are for one file."""
 ONE_WAY_SECONDS = 0.115
 """An inventory is delayed by a wide-area round trip. No other message is."""
 
@@ -77,6 +80,15 @@ def fingerprint_holding(holding):
         fingerprint = format_fingerprint(file.byte_count, "0" * 16)
         shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
     return SnapshotFingerprints(holding.digest, holding.digest, shards)
+
+
+def answer_listing_request(request, assignment, workload, send_message):
+    """Report each snapshot as unchanged, after the time that its listing would take. No benchmark changes one."""
+    for count, snapshot in enumerate(request.snapshots, 1):
+        digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
+        report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
+        seconds = 2 * ONE_WAY_SECONDS + count * workload.file_count * LISTING_SECONDS
+        asyncio.get_running_loop().call_later(seconds, send_message, report)
 
 
 class SharedRows:
@@ -179,7 +191,12 @@ class TimedEngine:
 
 class LightWorker:
     def __init__(self, name, index, workload, rows, start_times):
-        self.uplink = Uplink(self)
+        self.uplink = Uplink(
+            self,
+            on_listing_request=lambda request: answer_listing_request(
+                request, self._session.assignment, workload, self.uplink.send_message
+            ),
+        )
         self._name, self._index, self._start_times = name, index, start_times
         self._holding = workload.build_holding(index)
         self._fingerprints = fingerprint_holding(self._holding)

@@ -27,12 +27,11 @@ from detnewton.concurrency.resources import count_cores
 from tests.support.waiting import wait_until
 
 FEATURE_COUNT = 100
-ROW_COUNT = 2_000_000
 ZIPF_LAYOUTS = {
-    "large files, one row group": (ROW_COUNT, 20, None),
-    "large files, many row groups": (ROW_COUNT, 20, 20_000),
-    "small files, one row group": (200_000, 200, None),
-    "small files, many row groups": (200_000, 200, 1000),
+    "large files, one row group": (1.0, 20, None),
+    "large files, many row groups": (1.0, 20, 20_000),
+    "small files, one row group": (0.1, 200, None),
+    "small files, many row groups": (0.1, 200, 1000),
 }
 
 
@@ -60,7 +59,7 @@ def pin_workers(workers):
                 os.sched_setaffinity(thread.id, {core})
 
 
-def measure_resizing(directory, repeat_count):
+def measure_resizing(directory, repeat_count, row_count):
     def run_hour(title, before_retrain=lambda: None):
         hour_files = generator.choices(files, k=120)
         snapshot = link_snapshot(directory / str(index) / "data" / f"hour-{next(hours):02}", hour_files)
@@ -74,7 +73,7 @@ def measure_resizing(directory, repeat_count):
         for _ in range(4):
             run_hour(f"{worker_count} workers")
 
-    files, generator = write_files(directory / "files", [100_000] * 40, FEATURE_COUNT), random.Random(0)
+    files, generator = write_files(directory / "files", [row_count // 20] * 40, FEATURE_COUNT), random.Random(0)
     for index in range(repeat_count):
         hours = itertools.count()
         with run_pool(build_topology(3), directory / str(index)) as (cluster, client):
@@ -112,18 +111,18 @@ def measure_reads(title, directory, files, repeat_count):
         )
 
 
-def measure_balance(directory, repeat_count):
-    for title, (row_count, file_count, row_group_size) in ZIPF_LAYOUTS.items():
+def measure_balance(directory, repeat_count, row_count):
+    for title, (row_share, file_count, row_group_size) in ZIPF_LAYOUTS.items():
         sizes = np.random.default_rng(0).permutation(1 / np.arange(1, file_count + 1))
-        row_counts = (row_count * sizes / sizes.sum()).astype(int)
+        row_counts = (row_share * row_count * sizes / sizes.sum()).astype(int)
         files = write_files(directory / title / "files", row_counts, FEATURE_COUNT, row_group_size)
         measure_reads(title, directory / title, files, repeat_count)
 
 
-def measure_sharing(directory, repeat_count):
-    for row_group_size in 400_000, 40_000:
+def measure_sharing(directory, repeat_count, row_count):
+    for row_group_size in row_count // 5, row_count // 50:
         title = f"five files, row groups of {row_group_size}"
-        files = write_files(directory / title / "files", [400_000] * 5, FEATURE_COUNT, row_group_size)
+        files = write_files(directory / title / "files", [row_count // 5] * 5, FEATURE_COUNT, row_group_size)
         measure_reads(title, directory / title, files, repeat_count)
 
 
@@ -165,8 +164,8 @@ def read_peak_bytes(process):
     return 1024 * int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
 
 
-def measure_streaming(directory, repeat_count):
-    files = write_files(directory / "files", [50_000] * 100, FEATURE_COUNT)
+def measure_streaming(directory, repeat_count, row_count):
+    files = write_files(directory / "files", [row_count // 40] * 100, FEATURE_COUNT)
     worker_count = min(count_cores(), 4)
     for index, is_cached in enumerate([True, False] * repeat_count):
         snapshot = link_snapshot(directory / str(index) / "data" / "hour", files)
@@ -195,10 +194,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=cases, default=list(cases))
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rows", type=int, default=2_000_000, help="every case's size is proportional to it")
     arguments = parser.parse_args()
     for case in arguments.cases:
         with tempfile.TemporaryDirectory() as directory:
-            cases[case](Path(directory), arguments.repeats)
+            cases[case](Path(directory), arguments.repeats, arguments.rows)
 
 
 if __name__ == "__main__":

@@ -49,7 +49,7 @@ def run_retrain(client, snapshot, dataset, optimum, curvature, **settings):
     return final, gaps
 
 
-def compare_rivals(spec, directory, axes):
+def compare_rivals(spec, directory, axes, curvatures):
     problems = []
     for hour, snapshot in enumerate(["cold", "warm"]):
         dataset = read_dataset(write_snapshot(replace(spec, hour=hour), directory / snapshot), spec.get_feature_names())
@@ -61,7 +61,7 @@ def compare_rivals(spec, directory, axes):
         stack.enter_context(replace_workers(cluster))
         set_reply_delays(cluster, 0.15)
         initial_model = None
-        for curvature in Curvature:
+        for curvature in curvatures:
             model, _ = run_retrain(cluster.client, *problems[0], curvature, warm_start=False, minimum_coverage=1.0)
             initial_model = initial_model or msgspec.to_builtins(model)
             _, gaps = run_retrain(
@@ -76,13 +76,18 @@ def compare_rivals(spec, directory, axes):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--plot", required=True)
+    parser.add_argument("--cases", nargs="+", choices=SPECS, default=list(SPECS))
+    parser.add_argument("--curvatures", nargs="+", type=Curvature, default=list(Curvature))
+    parser.add_argument("--shards", type=int, help="replaces each case's shard count")
     arguments = parser.parse_args()
     figure = Figure(figsize=(12, 4), layout="constrained")
-    for (title, spec), axes in zip(SPECS.items(), figure.subplots(1, len(SPECS), sharey=True), strict=True):
+    [all_axes] = figure.subplots(1, len(arguments.cases), sharey=True, squeeze=False)
+    for title, axes in zip(arguments.cases, all_axes, strict=True):
+        spec = replace(SPECS[title], shard_count=arguments.shards or SPECS[title].shard_count)
         axes.set_title(f"{title}: {spec.shard_count} x {spec.rows_per_shard:,} rows")
         print(axes.get_title())
         with tempfile.TemporaryDirectory() as directory:
-            compare_rivals(spec, Path(directory), axes)
+            compare_rivals(spec, Path(directory), axes, arguments.curvatures)
     figure.axes[0].set_ylabel("gap after the round, warm start")
     figure.axes[0].legend(fontsize=8)
     figure.savefig(arguments.plot, dpi=100)

@@ -77,7 +77,7 @@ def run_hours(spec, arguments):
 
 
 def run_seed(arguments, spec, seed):
-    return (run_release if arguments.release else run_hours)(replace(spec, seed=seed), arguments)
+    return (run_release if arguments.release else run_hours)(replace(spec, seed=seed, shard_count=arguments.shards or spec.shard_count), arguments)
 
 
 def count_values(values):
@@ -105,6 +105,7 @@ def main():
     parser.add_argument("--release", action="store_true")
     parser.add_argument("--absent-share", type=float, default=0.0)
     parser.add_argument("--processes", type=int, default=5, help="regional-400 needs 10 GB in each")
+    parser.add_argument("--shards", type=int, help="replaces each suite's shard count")
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as executor:
         for suite in arguments.suites:

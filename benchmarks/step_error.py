@@ -40,8 +40,9 @@ def main():
 
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--plot", required=True)
+    parser.add_argument("--workers", type=int, nargs="+", default=[10, 30, 100, 300, 1000, 3000, 10_000, 30_000])
     arguments = parser.parse_args()
-    worker_counts = [10, 30, 100, 300, 1000, 3000, 10_000, 30_000]
+    worker_counts = arguments.workers
     errors = np.median([measure_step_errors(worker_counts, seed) for seed in range(9)], axis=0)
     figure = Figure(figsize=(6.4, 4), layout="constrained")
     axes = figure.subplots()

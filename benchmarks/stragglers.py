@@ -33,7 +33,7 @@ class Scenario:
     def __init__(self, stack, spec, *options, is_unusual=False):
         self._directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self._spec, self._hours = spec, itertools.count()
-        self.slow_shards = [spec.get_shard_name(index) for index in range(4, 35, 5)]
+        self.slow_shards = [spec.get_shard_name(index) for index in range(4, 35, 5) if index < spec.shard_count]
         self._unusual_shards = self.slow_shards if is_unusual else []
         snapshot, _ = self.write_next_hour()
         self.cluster = RunningCluster(self._directory / "data", self._directory / "state", *options)
@@ -78,7 +78,6 @@ class Scenario:
 
 def run_slow_scenarios(stack, spec):
     scenario = Scenario(stack, spec)
-    scenario.run_hour("undisturbed")
     for _ in range(2):
         scenario.run_hour("random 2%", random_count=2)
     for hour in range(3):
@@ -116,13 +115,24 @@ def run_dead_scenarios(stack, spec):
     scenario.run_hour("12% dead, then restarted", kill_and_restart)
 
 
+SCENARIOS = {
+    "undisturbed": lambda stack, spec: Scenario(stack, spec).run_hour("undisturbed"),
+    "slow": run_slow_scenarios,
+    "unusual": run_unusual_scenarios,
+    "standby": run_standby_scenarios,
+    "dead": run_dead_scenarios,
+}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--layout", type=Layout, default=Layout.REGIONAL)
     parser.add_argument("--seed", type=int, default=401)
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--workers", type=int, default=100, help="the shares in the scenarios' titles assume 100")
     arguments = parser.parse_args()
-    spec = SyntheticSpec(shard_count=100, feature_count=40, layout=arguments.layout, seed=arguments.seed)
-    for run_scenarios in (run_slow_scenarios, run_unusual_scenarios, run_standby_scenarios, run_dead_scenarios):
+    spec = SyntheticSpec(shard_count=arguments.workers, feature_count=40, layout=arguments.layout, seed=arguments.seed)
+    for run_scenarios in map(SCENARIOS.get, arguments.scenarios):
         with contextlib.ExitStack() as stack:
             run_scenarios(stack, spec)
 

@@ -1,12 +1,14 @@
 """What the leader knows of a retrain's snapshots before any worker has answered."""
 
+from functools import cached_property
+
 import msgspec
 
 from detnewton.formats.fingerprints import SAMPLED_PREFIX
 from detnewton.formats.splits import ShardExpectation
 
 
-class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     """One snapshot's shards and, where the leader can list them, their files with their versions. Every age is 0."""
 
     snapshot: str
@@ -19,12 +21,30 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     change_digests: dict[str, str] = {}
     """The same with the change times. A worker that finds these in the root's path reads the leader's storage."""
 
-    @property
+    @cached_property
     def has_shard_fingerprints(self) -> bool:
         """Whether the manifest has only one fingerprint for a whole shard."""
         return any(shard.fingerprint and not shard.file_fingerprints for shard in self.shards)
 
     @property
+    def key(self) -> str:
+        """Unlike `digest`, it also differs for files with other change times."""
+        return "".join([self.digest, *self.change_digests.values()])
+
+    @cached_property
+    def is_listed(self) -> bool:
+        """Whether the leader has listed the files of every shard."""
+        return all(shard.files for shard in self.shards)
+
+    @cached_property
+    def has_exact_sizes(self) -> bool:
+        return not any(shard.is_upper_bound for shard in self.shards)
+
+    @cached_property
+    def shards_by_name(self) -> dict[str, ShardExpectation]:
+        return {shard.shard: shard for shard in self.shards}
+
+    @cached_property
     def has_sampled_fingerprints(self) -> bool:
         fingerprints = (item for shard in self.shards for item in (shard.file_fingerprints or {}).values())
         return any(fingerprint.startswith(SAMPLED_PREFIX) for fingerprint in fingerprints)

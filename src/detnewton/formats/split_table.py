@@ -39,3 +39,6 @@ class SplitRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class StoredSplitTable(msgspec.Struct, frozen=True):
     shards: list[ShardRecord]
     splits: list[SplitRecord]
+    catalog_key: str = ""
+    columns_digest: str = ""
+    """`catalog_key` and `columns_digest` are as in `SnapshotTable`, and empty in release 0.4.0 or earlier."""

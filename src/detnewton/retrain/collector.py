@@ -53,7 +53,7 @@ class Collector:
             results = [self._check_part(*pair, hessian is not None, find_claim) for pair in group]
             responses = [result for result in results if isinstance(result, Response)]
             if len(responses) == len(group) and (len(group) == 1 or _may_be_summed(responses)):
-                self._store_responses(responses, group[0][1].is_backup, submission)
+                self._store_responses(responses, [part for _, part in group], submission)
                 reasons += [None] * len(group)
             else:
                 reasons += [RejectionReason.OVERLAPPING_SUM if isinstance(r, Response) else r for r in results]
@@ -68,13 +68,13 @@ class Collector:
                 self._add_hessian(response.site, hessian)
         return sorted(responses, key=get_part_key), dict(sorted(self._hessian_sums.items()))
 
-    def _store_responses(self, responses: list[Response], is_backup: bool, submission: Submission) -> None:
-        self.is_covered[indices := np.concatenate([response.splits for response in responses])] = True
+    def _store_responses(self, responses: list[Response], parts: list[Part], submission: Submission) -> None:
+        self.is_covered[indices := np.concatenate([part.indices for part in parts])] = True
         for response in responses:
             self.tags[get_part_key(response)] = submission.tag
             self.byte_count += sum(array.nbytes for array in response.contribution.get_arrays())
         self.byte_count += 0 if submission.hessian is None else submission.hessian.nbytes
-        if is_backup:
+        if parts[0].is_backup:
             self._backups.append((responses[0], submission.hessian))
             return
         self._primary_parts += responses
@@ -106,14 +106,15 @@ class Collector:
     ) -> Response | RejectionReason:
         if (item.worker, item.part_number) in self.tags:
             return RejectionReason.DUPLICATE_WORKER
-        if len(set(part.splits)) < len(part.splits) or (part.is_backup and not item.is_supplement):
+        splits = part.splits if (part.indices[:-1] < part.indices[1:]).all() else sorted(set(part.splits))
+        if len(splits) < len(part.splits) or (part.is_backup and not item.is_supplement):
             return RejectionReason.MALFORMED
         if isinstance(claim := find_claim(item.worker, part), RejectionReason):
             return claim
         if part.is_backup and self.is_covered[part.splits].any():
             return RejectionReason.DUPLICATE_SHARD
         is_second_step = not item.is_supplement and item.worker in self._stepping_workers
-        if is_second_step or self._is_in_primary_part[part.splits].any():
+        if is_second_step or self._is_in_primary_part[part.indices].any():
             return RejectionReason.STALE_ALLOCATION
         if not is_bounded(np.concatenate(item.get_arrays())):
             return RejectionReason.NON_FINITE
@@ -122,7 +123,7 @@ class Collector:
             has_right_hessian = has_hessian == self._task.expects_hessian(item.worker, item.is_supplement)
             if not (has_right_hessian and self._layout.is_well_formed(item, part.splits, weight_sum)):
                 return RejectionReason.MALFORMED
-        return Response(site, sorted(part.splits), item)
+        return Response(site, splits, item)
 
 
 def _may_be_summed(responses: list[Response]) -> bool:

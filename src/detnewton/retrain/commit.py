@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
@@ -153,12 +152,11 @@ class ClosedRound:
         """Only a snapshot that is judged needs its sites, which take a pass over its splits to find."""
         query, is_included, reports = self.round.state.snapshot_query, self.round.is_included, []
         judged_ages = {0, *query.score_ages, *query.column_ages} if query else {0}
-        masks = np.split(~is_included, self.table.offsets[1:-1])
-        for age, (table, is_excluded) in enumerate(zip(self.table.tables, masks, strict=True)):
+        for age, (table, mask) in enumerate(self.table.divide_by_snapshot(is_included)):
             if age in judged_ages:
                 reports += build_split_reports(self.readers, age, is_included)
             else:
-                summary = table.sum_summaries(set(np.flatnonzero(is_excluded).tolist()))
+                summary = table.sum_summaries(mask)
                 reports.append(SplitReport(age, frozenset(), 0.0, summary))
         return sum_snapshots(reports, self.responsive_sites)
 

@@ -1,8 +1,8 @@
 """Compares the conventions with which a retrain's splits were read."""
 
 import sys
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec import UNSET
@@ -25,32 +25,29 @@ class ConventionCheck:
 
     def __init__(self, table: SplitTable) -> None:
         self._table = table
-        self._added_splits: set[int] = set()
-        self._splits: dict[int, dict[tuple[Convention, ...], list[int]]] = defaultdict(lambda: defaultdict(list))
-        """By age."""
-        self._row_counts: dict[int, Counter[Convention]] = defaultdict(Counter)
+        self._is_added = np.zeros(len(table), bool)
         self._errors: dict[int, str] | None = {}
 
-    def add_splits(self, indices: Iterable[int]) -> None:
+    def add_splits(self, indices: np.ndarray) -> None:
         """Their summaries must be this retrain's: an earlier one's may be those of files that were since corrected."""
-        for index in set(indices) - self._added_splits:
-            self._added_splits.add(index)
-            if (summary := self._table.records[index].summary) and summary.conventions:
-                self._splits[age := self._table.get_age(index)][summary.conventions].append(index)
-                self._row_counts[age].update(dict.fromkeys(summary.conventions, summary.row_count))
-                self._errors = None
+        if not self._is_added[indices].all():
+            self._is_added[indices], self._errors = True, None
 
     def find_errors(self) -> dict[int, str]:
         """Return the splits that contradict the others, with the causes."""
         if self._errors is None:
-            self._errors, newest = {}, self._row_counts[0]
+            table, self._errors = self._table, {}
+            newest = table.tables[0].count_convention_rows(self._is_added[: table.offsets[1]])
             lengths = [item for item in newest if item.kind is ConventionKind.VECTOR_LENGTH]
             required = {item: sys.maxsize + newest[item] for item in lengths}
-            for age, groups in self._splits.items():
-                causes = find_contradictions({**self._row_counts[age], **required})
-                for conventions, indices in groups.items() if causes else ():
-                    if cause := next(filter(None, map(causes.get, conventions)), None):
-                        self._errors |= {index: f"file {self._get_path(age, index)}: {cause}" for index in indices}
+            for age, (snapshot_table, is_added) in enumerate(table.divide_by_snapshot(self._is_added)):
+                if not find_contradictions(dict.fromkeys(snapshot_table.list_known_conventions(), 0) | required):
+                    continue
+                causes = find_contradictions(snapshot_table.count_convention_rows(is_added) | required)
+                for index in (table.offsets[age] + np.flatnonzero(is_added)).tolist() if causes else ():
+                    summary = table.records[index].summary
+                    if summary and (cause := next(filter(None, map(causes.get, summary.conventions)), None)):
+                        self._errors[index] = f"file {self._get_path(age, index)}: {cause}"
         return self._errors
 
     def _get_path(self, age: int, index: int) -> str:
@@ -58,8 +55,8 @@ class ConventionCheck:
 
 
 def _list_conventions(table: SplitTable, is_included: np.ndarray) -> list[Convention]:
-    summaries = (table.records[index].summary for index in np.flatnonzero(is_included).tolist())
-    return sorted(set().union(*{summary.conventions for summary in summaries if summary}))
+    pairs = table.divide_by_snapshot(is_included)
+    return sorted(set().union(*(snapshot_table.count_convention_rows(mask) for snapshot_table, mask in pairs)))
 
 
 def check_integer_ranges(

@@ -42,7 +42,7 @@ class CopyCheck:
         self._workers = workers
         self._timing = timing
         self._deadline = submit_time + timing.deadline_seconds
-        self._has_unlisted_shards = any(not s.files for item in comparisons for s in item.catalog.shards)
+        self._has_unlisted_shards = not all(item.catalog.is_listed for item in comparisons)
         self._changed_workers: set[Worker] = set()
         self._pending_times: dict[Worker, float] = {}
         self._registrant_names: set[str] = set()

@@ -5,6 +5,9 @@ import numpy as np
 from detnewton.scheduler.snapshot_table import WEIGHT_TOLERANCE
 from detnewton.scheduler.split_table import SplitTable
 
+_CACHED_SHARE_COUNT = 16
+"""A mask changes only when a part arrives, and each round starts and ends with those of the previous one."""
+
 
 class Coverage:
     """The denominators of one revision of the table. Arrays of shape (2, count) hold row counts and weight sums.
@@ -16,6 +19,7 @@ class Coverage:
     def __init__(self, table: SplitTable) -> None:
         self.revision = table.revision
         self._table = table
+        self._shares: dict[bytes, float] = {}
         declared = table.declared_sizes
         self._is_unknown = np.isnan(table.sizes)
         self._sizes = np.where(self._is_unknown, 0.0, table.sizes)
@@ -28,7 +32,10 @@ class Coverage:
 
     def compute_share(self, mask: np.ndarray) -> float:
         """Return the coverage of the splits in `mask`."""
-        return float(self._divide_by_totals(self._sum_by_shard(self._sizes, mask)).min())
+        if (key := np.packbits(mask).tobytes()) not in self._shares:
+            self._shares = dict(list(self._shares.items())[1 - _CACHED_SHARE_COUNT :])
+            self._shares[key] = float(self._divide_by_totals(self._sum_by_shard(self._sizes, mask)).min())
+        return self._shares[key]
 
     def compute_attainable_share(self, is_lost: np.ndarray) -> float:
         """Return the highest coverage that can be reached without the splits in `is_lost`."""

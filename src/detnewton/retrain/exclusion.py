@@ -115,7 +115,11 @@ class ExclusionPolicy:
     def exclude_unavailable(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
         is_unavailable = statuses == SplitStatus.UNAVAILABLE
         is_lost, had_shortage = is_unavailable | ~self.find_included(), self.shortage_time < math.inf
-        has_shortage = is_lost.any() and not self._is_dispensable(is_lost, coverage)
+        if not is_lost.any():
+            self._unavailable_since[:] = self.shortage_time = math.inf
+            self._snapshot_timer.reset_times(is_round_complete=bool((statuses == SplitStatus.COVERED).all()))
+            return
+        has_shortage = not self._is_dispensable(is_lost, coverage)
         if had_shortage and not has_shortage:
             self._unavailable_since[:] = math.inf  # Workers often return together, so the others get a new grace.
         self._unavailable_since = np.where(is_unavailable, np.minimum(self._unavailable_since, now), math.inf)
@@ -162,11 +166,14 @@ class ExclusionPolicy:
         return next((site for site in closed_sites if is_due[site_splits[site]].all()), None)
 
     def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
-        clock = self._scheduler.clock
-        since = np.minimum(self._silent_since, max(now - clock.timeout, clock.start_time))
-        self._silent_since = np.where(is_silent := statuses == SplitStatus.SILENT, since, math.inf)
-        is_due = now >= self._silent_since + self._timing.straggler_timeout_seconds
+        clock, is_silent = self._scheduler.clock, statuses == SplitStatus.SILENT
         self._earlier_silent_since[statuses == SplitStatus.COVERED] = math.inf
+        if not is_silent.any():
+            self._silent_since[:] = math.inf
+            return
+        since = np.minimum(self._silent_since, max(now - clock.timeout, clock.start_time))
+        self._silent_since = np.where(is_silent, since, math.inf)
+        is_due = now >= self._silent_since + self._timing.straggler_timeout_seconds
         is_silent_again = now >= self._silent_since + _RESUMED_SILENCE_SECONDS
         is_due |= is_silent_again & (now >= self._earlier_silent_since + self._timing.straggler_timeout_seconds)
         if (is_minor_due := now >= self._silent_since + self._timing.minor_timeout_seconds).any():
@@ -246,4 +253,4 @@ class ExclusionPolicy:
                 expanded[index - split.part : index - split.part + split.part_count] = True
             if any(volume.workers[0].shard for volume in self._readers.get_volumes(index) if not volume.is_shared):
                 is_whole[table.shard_indices[index]] = True
-        return np.asarray(expanded | is_whole[table.shard_indices])
+        return np.asarray(expanded | is_whole[table.shard_indices] if is_whole.any() else expanded)

@@ -120,7 +120,7 @@ class RetrainMachine:
             snapshot_ages=start.spec.snapshot_ages,
             number=planner.start_retrain(),
             attempt=start.attempt,
-            change_digests=[c.change_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
+            change_digests=[c.change_digests if c.is_listed else {} for c in catalogs],
             needs_feature_names=start.window.feature_names is None,
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,

@@ -15,7 +15,6 @@ from detnewton.retrain.messages import (
     RoundTag,
     Submission,
     WorkerIdentity,
-    WorkerMessage,
     list_senders,
     reject_contribution,
 )
@@ -75,7 +74,7 @@ class Members:
             worker.is_connected = False
             self.copies.record_connection_change(worker)
 
-    def handle_message(self, message: WorkerMessage, now: float) -> None:
+    def handle_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission, now: float) -> None:
         for name in filter(self.workers.__contains__, list_senders(message)):
             self.workers[name].record_contact(now)
         if isinstance(message, Submission):

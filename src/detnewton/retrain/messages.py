@@ -6,6 +6,8 @@ repeats each until it is acknowledged or rejected.
 """
 
 import enum
+from functools import cached_property
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -95,10 +97,10 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Encoded `Columns`. Records omit them."""
 
 
-class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):
+class Part(msgspec.Struct, frozen=True, eq=False, array_like=True, dict=True):
     """What a contribution covers."""
 
-    splits: list[int]
+    splits: list[Annotated[int, msgspec.Meta(lt=2**62)]]
     is_backup: bool = False
     is_kept: bool = False
     """The rows of the backup stay in memory."""
@@ -107,6 +109,11 @@ class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):
     profiles: dict[int, SplitProfile] = {}
     read_byte_count: int = 0
     """As in `WorkerProgress`."""
+
+    @cached_property
+    def indices(self) -> np.ndarray:
+        """`splits` as an array."""
+        return np.fromiter(self.splits, np.intp, len(self.splits))
 
 
 class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
@@ -170,7 +177,30 @@ class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     part_number: int
 
 
-WorkerMessage = Inventory | FingerprintReport | WorkerProgress | Submission
+class ListingRequest(msgspec.Struct, frozen=True, tag=True):
+    """Asks a worker to list snapshots of the root. If it is lost, the leader lists them itself."""
+
+    worker: str
+    check_id: str
+    snapshots: list[str]
+    site: str | None
+    """With `snapshots.site_roots`, the site whose root is listed."""
+    markers: frozenset[str]
+    """`DataLocation.markers`"""
+
+
+class ListingReport(msgspec.Struct, frozen=True, tag=True):
+    """Answers a `ListingRequest` for one snapshot."""
+
+    worker: str
+    check_id: str
+    snapshot: str
+    site: str | None
+    change_digests: dict[str, str] | None
+    """As in `Catalog`. None if the worker cannot list the root."""
+
+
+WorkerMessage = Inventory | FingerprintReport | WorkerProgress | ListingReport | Submission
 
 
 def list_senders(message: WorkerMessage) -> list[str]:

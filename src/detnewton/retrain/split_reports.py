@@ -5,27 +5,28 @@ from collections import defaultdict
 import numpy as np
 
 from detnewton.scheduler.readers import Readers
-from detnewton.scheduler.snapshot_table import add_summaries
 from detnewton.verdicts.totals import SplitReport
 
 
 def build_split_reports(readers: Readers, age: int, is_included: np.ndarray) -> list[SplitReport]:
     """Return one report for the splits of snapshot `age` that have equal sites and are all included, or all not."""
-    table, groups = readers.table, defaultdict(list)
-    indices = range(table.offsets[age], table.offsets[age + 1])
-    is_partitioned = any(table.tables[age].site_splits)
-    for index in indices:
-        record = table.records[index]
+    table, offset, groups = readers.table.tables[age], readers.table.offsets[age], defaultdict(list)
+    is_partitioned, flags = any(table.site_splits), is_included[offset : offset + len(table.records)].tolist()
+    classes = defaultdict(list)
+    for index, record in enumerate(table.records, offset):
         if not record.is_retired and record.size.row_count != 0 and record.size.weight_sum != 0:
-            is_counted = record.summary is not None and bool(is_included[index])
-            groups[_find_sites(readers, index, is_partitioned), is_counted].append(index)
+            origin = record.split and record.split.file.site, record.site, readers.get_volumes(index)
+            classes[origin, record.summary is not None and flags[index - offset]].append(index)
+    for (_, is_counted), indices in classes.items():
+        groups[_find_sites(readers, indices[0], is_partitioned), is_counted].append(indices)
     reports, workers_without_files = [], readers.list_workers_without_files(age)
-    for (sites, is_counted), members in groups.items():
-        summary = add_summaries([table.records[index].summary for index in members]) if is_counted else None
-        volumes = {volume for index in members for volume in readers.get_volumes(index) if not volume.is_shared}
+    for (sites, is_counted), group in groups.items():
+        members = np.sort(np.concatenate(group))
+        summary = table.sum_summaries(members - offset) if is_counted else None
+        volumes = {volume for indices in group for volume in readers.get_volumes(indices[0]) if not volume.is_shared}
         workers = [worker for volume in volumes for worker in volume.workers] + workers_without_files
         holders = frozenset((worker.site, worker.name) for worker in workers)
-        reports.append(SplitReport(age, sites, float(table.byte_counts[members].sum()), summary, holders))
+        reports.append(SplitReport(age, sites, float(readers.table.byte_counts[members].sum()), summary, holders))
     return reports
 
 

@@ -89,9 +89,10 @@ class Supervisor:
             if (worker := self.scheduler.workers.get(contribution.worker)) is None:
                 continue
             if reason is None:
-                self.scheduler.add_part(worker, part.splits, part.is_backup, part.is_kept, now)
-                self.is_counted[part.splits] = True
-                self.exclusion.conventions.add_splits(part.splits if self.collector.request.task else ())
+                self.scheduler.add_part(worker, part.indices, part.is_backup, part.is_kept, now)
+                self.is_counted[part.indices] = True
+                if self.collector.request.task:
+                    self.exclusion.conventions.add_splits(part.indices)
                 worker.read_byte_count, self._activity_time = max(worker.read_byte_count, part.read_byte_count), now
             elif reason is RejectionReason.STALE_ALLOCATION:
                 self.scheduler.repeat_allocation(worker)
@@ -198,14 +199,14 @@ class Supervisor:
 
     def _find_claim(self, name: str, part: Part) -> Claim | RejectionReason:
         table, worker = self.table, self.scheduler.workers.get(name)
-        if worker is None or not self.scheduler.is_allocated(worker, part.splits, part.is_backup):
+        if worker is None or not self.scheduler.is_allocated(worker, part.indices, part.is_backup):
             return RejectionReason.STALE_ALLOCATION
-        summaries = {index: part.summaries[index] for index in part.summaries.keys() & part.splits}
+        indices, records = part.summaries.keys() & part.splits if part.summaries else (), table.records
+        summaries = {index: item for index in indices if (item := part.summaries[index]) != records[index].summary}
         if not all(map(_is_plausible, summaries.values())):
             return RejectionReason.MALFORMED
-        table.set_summaries(
-            {i: item for i, item in summaries.items() if not table.records[i].summary}, name, worker.site
-        )
+        if new_indices := [index for index in summaries if not records[index].summary]:
+            table.set_summaries({index: summaries.pop(index) for index in new_indices}, name, worker.site)
         for index, summary in summaries.items():
             if (record := table.records[index]).summary and not _has_same_rows(record.summary, summary):
                 if self.is_counted[index]:
@@ -216,7 +217,7 @@ class Supervisor:
                 return RejectionReason.STALE_ALLOCATION
         if self.collector and not self.collector.request.task:
             return (worker.site, 0.0) if part.profiles.keys() == set(part.splits) else RejectionReason.MALFORMED
-        weight_sum = math.fsum(table.training_weights[part.splits].tolist())
+        weight_sum = float(table.training_weights[part.indices].sum())
         return RejectionReason.NOT_ANNOUNCED if math.isnan(weight_sum) else (worker.site, weight_sum)
 
 
@@ -227,7 +228,7 @@ def _has_same_rows(known: SplitSummary, reported: SplitSummary) -> bool:
 
 def _is_plausible(summary: SplitSummary) -> bool:
     sums = (summary.weight_sum, summary.training_weight_sum, summary.squared_weight_sum, summary.click_weight_sum)
-    lengths = (item.value for item in summary.conventions if item.kind is ConventionKind.VECTOR_LENGTH)
-    if not all(re.fullmatch("[0-9]{1,9}", length) for length in lengths):
-        return False
+    for item in summary.conventions:
+        if item.kind is ConventionKind.VECTOR_LENGTH and not re.fullmatch("[0-9]{1,9}", item.value):
+            return False
     return min(sums) >= 0 and sum(sums) < math.inf and 0 <= summary.training_row_count <= summary.row_count

@@ -31,7 +31,7 @@ class SnapshotComparison:
         """The workers whose files are those that the leader has listed. They need no fingerprints."""
         self._root_failures: dict[FileEntry, RootHash] = {}
         self._listing_digests: dict[Worker, str] = {}
-        self._shards = {shard.shard: shard for shard in catalog.shards}
+        self._shards = catalog.shards_by_name
         self._copies: dict[str, dict[Worker, list[FileEntry]]] = defaultdict(dict)
         self._designated_workers: dict[str, set[Worker]] = defaultdict(set)
         """`_copies` and `_designated_workers` are by shard."""
@@ -158,6 +158,8 @@ class SnapshotComparison:
 
     def list_changed_root_files(self, table: SnapshotTable) -> list[FileEntry]:
         """Return the listed files of `table` that differ from the catalog's."""
+        if table.catalog_key == self.catalog.key:
+            return []
         splits = (r.split for r in table.records if r.split and table.shards[r.shard_index].is_listed)
         return [
             file for split in splits for file in split.files if self.get_root_files(file.shard).get(file.path) != file
@@ -203,7 +205,7 @@ class SnapshotComparison:
 def list_table_files(table: SnapshotTable) -> dict[str, dict[str, FileEntry]]:
     """Return the result of `SnapshotComparison.list_unlisted_files` that `table` was built from."""
     files: dict[str, dict[str, FileEntry]] = {}
-    for record in () if all(shard.is_listed for shard in table.shards) else table.records:
+    for record in () if table.is_listed else table.records:
         for file in record.split.files if record.split and not table.shards[record.shard_index].is_listed else ():
             files.setdefault(file.shard, {})[file.path] = file
     return files

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
+import numpy as np
+
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord
@@ -68,7 +70,7 @@ class Planner:
 
     def adopt_table(self, catalog: Catalog, settings: DataSettings, table: SnapshotTable, worker_count: int) -> None:
         """Keep a table that an earlier leader has stored."""
-        for shard_index in range(len(table.shards)):
+        for shard_index in np.flatnonzero(table.shard_values[:, 2]).tolist():
             table.check_exact_size(shard_index)
         table.fill_caches()
         self._tables[_get_table_key(catalog, settings)] = table, worker_count, self.retrain_count
@@ -77,7 +79,7 @@ class Planner:
         """Build the tables of listed snapshots while the inventories are on their way."""
         for catalog in window.catalogs:
             is_new = _get_table_key(catalog, settings) not in self._tables
-            if is_new and all(shard.files for shard in catalog.shards):
+            if is_new and catalog.is_listed:
                 key = catalog, worker_count, window.row_group_byte_count
                 table = self._prepared_tables[key] = _TableBuilder(catalog, {}, {}).build_table(*key[1:], (), settings)
                 table.fill_caches()
@@ -116,7 +118,7 @@ class Planner:
 
 
 def _get_table_key(catalog: Catalog, settings: DataSettings) -> tuple[str, str, DataSettings]:
-    return catalog.snapshot, "".join([catalog.digest, *catalog.change_digests.values()]), settings
+    return catalog.snapshot, catalog.key, settings
 
 
 class _TableBuilder:
@@ -162,6 +164,8 @@ class _TableBuilder:
                     held_splits[holder].append(len(records))
                 records.append(SplitRecord(shard_index, split))
         table = SnapshotTable(self._catalog.snapshot, shards, records, settings.weight is not None)
+        if self._catalog.is_listed and not any(verdict.resized_files for verdict in self._verdicts.values()):
+            table.catalog_key = self._catalog.key
         for worker, holding in self._holdings.items():
             table.accept_holding(holding, held_splits[worker.name])
         return table

@@ -28,7 +28,7 @@ class ShardRegistry:
         """Those whose worker lists other file versions, and has not hashed all of them."""
         self._is_rewritten = False
         """Whether a shard has registered other files in this attempt, as during a compaction."""
-        self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
+        self.has_exact_sizes = catalog.has_exact_sizes
         """If so, the row counts show any move or deletion."""
 
     def get_registration(self, shard: str) -> ShardRegistration | None:

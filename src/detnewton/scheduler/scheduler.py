@@ -183,18 +183,18 @@ class Scheduler:
                 self._blocked_backups[index].discard(worker)
         return worker.record_progress(report, now)
 
-    def is_allocated(self, worker: Worker, splits: list[int], is_backup: bool) -> bool:
+    def is_allocated(self, worker: Worker, splits: np.ndarray, is_backup: bool) -> bool:
         """Return whether a part may cover `splits`. The primary parts that pass are disjoint."""
         if is_backup:
             return len(splits) == 1 and all(i in worker.attempted_backups and self._is_included[i] for i in splits)
-        if not splits or min(splits) < 0 or max(splits) >= len(self.table):
+        if not len(splits) or splits.min() < 0 or splits.max() >= len(self.table):
             return False
-        return set(self._primaries[indices := np.array(splits)]) == {worker} and not self.is_answered[indices].any()
+        return self._primaries[splits].tolist().count(worker) == len(splits) and not self.is_answered[splits].any()
 
-    def add_part(self, worker: Worker, splits: list[int], is_backup: bool, is_kept: bool, now: float) -> None:
+    def add_part(self, worker: Worker, indices: np.ndarray, is_backup: bool, is_kept: bool, now: float) -> None:
         self.clock.record_response(worker, now)
         worker.record_advance(now)
-        self.is_uncovered[indices := np.array(splits)] = False
+        self.is_uncovered[indices], splits = False, indices.data
         if not is_backup:
             self.is_answered[indices] = True
         elif is_kept:
@@ -207,7 +207,8 @@ class Scheduler:
             self.readers.clear_failures(index)
             self._first_failure_times.pop(index, None)
             self._blocked_backups.pop(index, None)
-        worker.has_open_primaries = any(map(self.is_uncovered.item, worker.primaries))
+        has_others = is_backup or len(splits) < len(worker.primaries)
+        worker.has_open_primaries = has_others and any(map(self.is_uncovered.item, worker.primaries))
         if not (is_backup or worker.has_open_primaries):
             worker.answer_time = now
 

@@ -3,15 +3,16 @@
 import math
 import zlib
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from functools import cached_property
 from itertools import chain
-from operator import attrgetter
-from typing import Any, NamedTuple, Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from msgspec import Raw
 
 from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
+from detnewton.formats.conventions import Convention
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.objective.profile import ProfileSum
@@ -42,37 +43,60 @@ class SnapshotTable:
         self.profiled_columns: list[str] = []
         self.columns_digest = ""
         """Of the features that the summaries were made with."""
+        self.catalog_key = ""
+        """`Catalog.key`, if the table has exactly the listed files of a catalog."""
+        self._convention_ids: dict[tuple[Convention, ...], int] = {(): 0}
         self._is_weighted = is_weighted
         self._blob: tuple[str, bytes] | None = None
-        self._summary: tuple[set[int], SplitSummary] | None = None
         self._matches: dict[str, HoldingMatch] = {}
 
     @classmethod
     def decode_blob(cls, snapshot: str, blob: bytes, is_weighted: bool) -> Self:
         stored = decode_value(zlib.decompress(blob), StoredSplitTable)
-        return cls(snapshot, stored.shards, stored.splits, is_weighted)
+        table = cls(snapshot, stored.shards, stored.splits, is_weighted)
+        table.catalog_key, table.columns_digest = stored.catalog_key, stored.columns_digest
+        return table
 
     def encode_blob(self) -> tuple[str, bytes]:
         """Return the digest and the blob, which is a compressed `StoredSplitTable`."""
         if self._blob is None:
-            stored = {"shards": Raw(encode_array(self.shards)), "splits": Raw(encode_array(self.records))}
+            stored = {
+                "shards": Raw(encode_array(self.shards)),
+                "splits": Raw(encode_array(self.records)),
+                "catalog_key": self.catalog_key,
+                "columns_digest": self.columns_digest,
+            }
             blob = zlib.compress(encode_value(stored), level=1)
             self._blob = compute_digest(blob), blob
         return self._blob
 
     @cached_property
     def split_values(self) -> np.ndarray:
-        """One row of `describe_record` for each split."""
-        return np.fromiter(chain.from_iterable(map(self.describe_record, self.records)), float).reshape(-1, 9)
+        """For each split: its shard, its byte count, whether it is active and a placeholder, and `_describe_rows`."""
+        records, values = self.records, np.empty((len(self.records), 11), order="F")
+        values[:, 0] = [record.shard_index for record in records]
+        values[:, 1] = [record.split.byte_count if record.split else 0 for record in records]
+        values[:, 2] = [not record.is_retired for record in records]
+        values[:, 3] = [record.split is None for record in records]
+        values[:, 4:] = self._describe_rows([unknown := SplitRecord(0, None)])
+        indices = [index for index, record in enumerate(records) if record.summary or record.size != unknown.size]
+        values[indices, 4:] = self._describe_rows(map(records.__getitem__, indices))
+        return values
 
     @cached_property
     def shard_values(self) -> np.ndarray:
         """For each shard: its age, its number of names, whether its size is exact, its row count and its weight sum."""
-        rows = (
-            (s.age, len(s.names), not s.is_upper_bound and s.size.row_count is not None, *self._convert_size(s.size))
-            for s in self.shards
-        )
-        return np.fromiter(chain.from_iterable(rows), float).reshape(-1, 5)
+        shards, values = self.shards, np.full((len(self.shards), 5), math.nan, order="F")
+        values[:, 0] = [shard.age for shard in shards]
+        values[:, 1] = [1 + len(shard.packed_shards) for shard in shards]
+        values[:, 2] = [not shard.is_upper_bound and shard.size.row_count is not None for shard in shards]
+        sizes = chain.from_iterable(self._convert_size(shard.size) for shard in shards)
+        values[:, 3:] = np.fromiter(sizes, float).reshape(-1, 2)
+        return values
+
+    @cached_property
+    def is_listed(self) -> bool:
+        return all(shard.is_listed for shard in self.shards)
 
     @cached_property
     def _shard_order(self) -> tuple[list[int], list[int]]:
@@ -122,13 +146,6 @@ class SnapshotTable:
         if not self.site_splits:
             _ = self.file_splits, self._file_byte_counts, self._packed_counts
 
-    def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
-        """Return its shard, byte count, two flags, size, training row count, training weight and squared weight."""
-        split, summary = record.split, record.summary
-        training_size = (summary.training_row_count, summary.training_weight_sum) if summary else (0, math.nan)
-        layout = record.shard_index, split.byte_count if split else 0, not record.is_retired, split is None
-        return *layout, *self._convert_size(record.size), *training_size, summary.squared_weight_sum if summary else 0
-
     def match_holding(self, holding: Holding) -> HoldingMatch:
         if holding.digest not in self._matches:
             held, byte_counts, file_splits = list[int](), self._file_byte_counts, self.file_splits
@@ -145,21 +162,37 @@ class SnapshotTable:
         self._matches[holding.digest] = HoldingMatch(indices)
 
     def set_records(self, records: dict[int, SplitRecord]) -> np.ndarray:
-        """Return their rows of `split_values`."""
-        values = self.split_values[list(records)] = np.array(list(map(self.describe_record, records.values())), float)
-        self._blob = self._summary = None
+        """Return their `_describe_rows`. Each differs from the one that it replaces only in those values."""
+        indices = np.fromiter(records, np.intp)
+        values = self.split_values[indices, 4:] = self._describe_rows(records.values())
+        self._blob = None
         for index, record in records.items():
             self.records[index] = record
-        for shard_index in {record.shard_index for record in records.values() if record.summary}:
+        shard_indices = self.split_values[indices, 0].astype(np.intp)
+        for shard_index in set(shard_indices[self.shard_values[shard_indices, 2] > 0].tolist()):
             self.check_exact_size(shard_index)
         return values
 
-    def sum_summaries(self, excluded_splits: set[int]) -> SplitSummary:
-        """Return the sum of the loaded splits that are included."""
-        if self._summary is None or self._summary[0] != excluded_splits:
-            summaries = (item.summary for index, item in enumerate(self.records) if index not in excluded_splits)
-            self._summary = excluded_splits, add_summaries(list(filter(None, summaries)))
-        return self._summary[1]
+    def sum_summaries(self, selection: np.ndarray) -> SplitSummary:
+        """Return the sum of the loaded splits in `selection`, which is a mask or has indices."""
+        values = self.split_values[selection, 4:10]
+        row_count, weight_sum, training_row_count, *sums = values[~np.isnan(values[:, 3])].sum(axis=0).tolist()
+        return SplitSummary("", int(row_count), weight_sum, int(training_row_count), *sums)
+
+    def list_known_conventions(self) -> set[Convention]:
+        """Return a superset of the conventions of its splits."""
+        return set(chain.from_iterable(self._convention_ids))
+
+    def count_convention_rows(self, mask: np.ndarray) -> dict[Convention, int]:
+        """Return each convention of the splits in `mask`, with the row count of those that have it."""
+        row_counts: dict[Convention, int] = defaultdict(int)
+        if len(self._convention_ids) > 1:
+            ids, groups = self.split_values[:, 10][mask].astype(np.intp), list(self._convention_ids)
+            sums = np.bincount(ids, self.split_values[:, 4][mask])
+            for group_id in np.flatnonzero(np.bincount(ids)).tolist():
+                for convention in groups[group_id]:
+                    row_counts[convention] += int(sums[group_id])
+        return row_counts
 
     def check_exact_size(self, shard_index: int) -> None:
         shard, row_count, weight_sum = self.shards[shard_index], 0, 0.0
@@ -180,12 +213,18 @@ class SnapshotTable:
         message = f"shard {shard.shard!r}: {cause}"
         self.shard_errors[shard_index] = SplitFailure(message=message, is_input_error=not may_lack_files)
 
+    def _describe_rows(self, records: Iterable[SplitRecord]) -> np.ndarray:
+        """Return, for each: the six sums of a `SplitSummary`, and an id of its conventions."""
+        values: list[float] = []
+        for record in records:
+            if (item := record.summary) is None:
+                values += (*self._convert_size(record.size), 0, math.nan, 0, 0, 0)
+            else:
+                group_id = self._convention_ids.setdefault(item.conventions, len(self._convention_ids))
+                values += (item.row_count, item.weight_sum, item.training_row_count, item.training_weight_sum)
+                values += (item.squared_weight_sum, item.click_weight_sum, group_id)
+        return np.array(values, float).reshape(-1, 7)
+
     def _convert_size(self, size: SplitSize) -> tuple[float, float]:
         weight_sum = size.row_count if size.weight_sum is None and not self._is_weighted else size.weight_sum
         return math.nan if size.row_count is None else size.row_count, math.nan if weight_sum is None else weight_sum
-
-
-def add_summaries(summaries: list[SplitSummary | None]) -> SplitSummary:
-    names = [name for name in SplitSummary.__struct_fields__ if name not in ("content_hash", "conventions")]
-    sums: dict[str, Any] = {name: sum(map(attrgetter(name), summaries)) for name in names}
-    return SplitSummary("", **sums)

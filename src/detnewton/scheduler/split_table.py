@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate, chain, groupby, islice
 
@@ -38,14 +38,14 @@ class SplitTable:
         self.records = list(chain.from_iterable(table.records for table in tables))
         """Their `shard_index` is that in their snapshot's table."""
 
-        values = np.vstack([table.shard_values for table in tables]).T.copy()
+        values = np.hstack([table.shard_values.T for table in tables])
         self.ages = values[0].astype(np.intp) + np.repeat(np.arange(len(tables)), np.diff(self.shard_offsets))
         self._snapshot_decays = [compute_decay(age, settings.half_life, snapshot_ages) for age in range(len(snapshots))]
         self.decays = np.array(self._snapshot_decays)[self.ages]
         self.name_counts, self.is_exact, self.declared_sizes = values[1].astype(int), values[2] > 0, values[3:]
         """These and the two above are by shard. Those below are by split."""
 
-        values = self._values = np.vstack([table.split_values for table in tables]).T.copy()
+        values = self._values = np.hstack([table.split_values.T[:9] for table in tables])
         self.shard_indices = values[0].astype(np.intp) + np.repeat(self.shard_offsets[:-1], np.diff(self.offsets))
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
@@ -69,8 +69,10 @@ class SplitTable:
     def find_indices(self, keys: Iterable[int]) -> np.ndarray:
         """Return the sorted indices of those of `keys` that are in the table."""
         (known_keys, indices), values = self._key_index, np.fromiter(keys, np.uint64)
-        starts, ends = known_keys.searchsorted(values), known_keys.searchsorted(values, "right")
-        return np.sort(indices[starts[starts < ends]])
+        if not len(known_keys):
+            return indices
+        positions = known_keys[:-1].searchsorted(values := np.sort(values))
+        return np.sort(indices[positions[known_keys[positions] == values]])
 
     @cached_property
     def _key_index(self) -> tuple[np.ndarray, np.ndarray]:
@@ -90,6 +92,10 @@ class SplitTable:
         mask = np.zeros(len(self), bool)
         mask[np.fromiter(indices, np.intp)] = True
         return mask
+
+    def divide_by_snapshot(self, values: np.ndarray) -> Iterator[tuple[SnapshotTable, np.ndarray]]:
+        """Yield each snapshot's table with its range of `values`, which are by split."""
+        return zip(self.tables, np.split(values, self.offsets[1:-1]), strict=True)
 
     def find_shards(self, mask: np.ndarray) -> np.ndarray:
         """Return, by shard, whether one of its splits is in `mask`."""
@@ -146,7 +152,7 @@ class SplitTable:
         for age, group in groupby(sorted(records), self.split_ages.item):
             indices, offset, decay = list(group), self.offsets[age], self._snapshot_decays[age]
             values = self.tables[age].set_records({index - offset: records[index] for index in indices})
-            self._values[4:, indices] = (values[:, 4:] * (1, 1, 1, decay, decay**2)).T
+            self._values[4:, indices] = (values[:, :5] * (1, 1, 1, decay, decay**2)).T
             for index in indices:
                 self.records[index] = records[index]
             self.revision += 1

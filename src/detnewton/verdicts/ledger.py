@@ -58,7 +58,7 @@ def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
 def has_content_key(catalog: Catalog) -> bool:
     """Return whether `compute_snapshot_key` changes if any shard is rewritten, also on the workers' own disks."""
     if catalog.site_digests:
-        return all(shard.files for shard in catalog.shards)
+        return catalog.is_listed
     return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
 
 

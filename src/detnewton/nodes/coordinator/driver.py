@@ -115,6 +115,10 @@ class MachineDriver:
 
     async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
         """Runs until it is cancelled."""
+        for snapshot, table, settings, worker_count in files.take_restored_snapshots():
+            if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
+                adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
+                await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
         for worker in self._hub.get_workers():

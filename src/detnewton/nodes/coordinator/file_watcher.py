@@ -20,6 +20,7 @@ from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
     create_location,
 )
+from detnewton.nodes.coordinator.stored_window import RestoredSnapshot
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.window import WindowListing
 
@@ -100,6 +101,9 @@ class FileWatcher:
                 return True
             await self._results.get_next_change().wait()
         return False
+
+    def take_restored_snapshots(self) -> list[RestoredSnapshot]:
+        return self._term.lister.take_restored_snapshots(self._retrain.request.model)
 
     def measure_split(self, snapshot: str, split: Split) -> SplitSize:
         """Read the size of a split that no worker has loaded. This blocks."""

@@ -21,6 +21,7 @@ from detnewton.control.planning import Observations, list_partial_retrains
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.return_watch import wait_for_return
@@ -36,6 +37,7 @@ from detnewton.nodes.transport.runtime import defer_full_collections
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.messages import (
+    ListingReport,
     Rejection,
     RejectionReason,
     Submission,
@@ -103,6 +105,7 @@ class Leader:
         self._runner: RetrainRunner | None = None
         self._driver: MachineDriver | None = None
         self._planner = Planner()
+        self._delegator = ListingDelegator(self.hub)
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
 
@@ -127,7 +130,9 @@ class Leader:
         if self.expected_workers:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
-        if self._driver:
+        if isinstance(message, ListingReport):
+            self._delegator.add_report(message)
+        elif self._driver:
             self._driver.add_event(lambda members, now: members.handle_message(message, now))
         elif isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
@@ -183,7 +188,7 @@ class Leader:
         self._early_departures = []
         try:
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self._delegator)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:

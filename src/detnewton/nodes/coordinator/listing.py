@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -16,10 +16,14 @@ from detnewton.control.state import Attempt, ClusterState, FileSet, ModelRecord,
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.stores import resolve_uri
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
+from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.listing_durations import ListingDurations
-from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError
+from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, Snapshot, SnapshotInspector, create_location
+from detnewton.nodes.coordinator.stored_window import RestoredSnapshot, read_stored_round, restore_snapshots
 from detnewton.nodes.coordinator.window import CatalogCache, WindowListing, list_window, select_snapshot_ages
+from detnewton.storage.archive.log import VersionLog
 from detnewton.verdicts.ledger import Verdict, compute_snapshot_key
 
 MAX_CAUSE_LENGTH = 500
@@ -73,10 +77,14 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
 class WindowLister:
     """One leader term's listings."""
 
-    def __init__(self, config: DeploymentConfig) -> None:
+    def __init__(self, config: DeploymentConfig, log: VersionLog, delegator: ListingDelegator) -> None:
         self.durations = ListingDurations()
         self._config = config
+        self._log = log
+        self._delegator = delegator
         self._catalogs = CatalogCache()
+        self._restored: dict[tuple[str, str, str | None], dict[str, RestoredSnapshot]] = {}
+        """By model, marker and weight column. Each is emptied when a retrain has taken its tables."""
         self._last_listing: tuple[TrainingRequest, Mapping[str, Verdict], WindowListing] | None = None
 
     def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
@@ -84,6 +92,12 @@ class WindowLister:
             return None
         listing = self._last_listing[2]
         return listing if time.monotonic() - listing.finished_at < REUSE_SECONDS else None
+
+    def take_restored_snapshots(self, model: str) -> list[RestoredSnapshot]:
+        keys = [key for key in self._restored if key[0] == model]
+        snapshots = [snapshot for key in keys for snapshot in self._restored[key].values()]
+        self._restored |= {key: {} for key in keys}
+        return snapshots
 
     async def list_files(
         self, state: ClusterState, request: TrainingRequest, attempt: Attempt | None = None, *, trusts_cache: bool
@@ -93,10 +107,11 @@ class WindowLister:
         The verdicts of `attempt` apply while its newest snapshot is unchanged.
         """
         verdicts = attempt.verdicts if attempt else {}
+        older_names = attempt.files.window_keys if attempt and attempt.files else {}
         errors = []
         for marker in request.markers:
             try:
-                listing = await self._list_window(state, request, verdicts, marker, trusts_cache)
+                listing = await self._list_window(state, request, verdicts, older_names, marker, trusts_cache)
                 break
             except IncompleteSnapshotError as error:
                 errors.append(error)
@@ -113,6 +128,7 @@ class WindowLister:
         state: ClusterState,
         request: TrainingRequest,
         verdicts: Mapping[str, Verdict],
+        older_names: Iterable[str],
         marker: str,
         trusts_cache: bool,
     ) -> WindowListing:
@@ -122,13 +138,21 @@ class WindowLister:
         markers = self._config.list_markers() | {override.marker for override in overrides if override}
         judge = partial(find_verdict, model, verdicts, spec.settings)
         cached = self._catalogs.get_snapshots(spec, marker)
-        list_files = partial(list_window, config, spec, marker, judge, cached, trusts_cache, markers)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing
         try:
             async with asyncio.timeout(timeout_seconds):
+                if spec.settings.window > 1 and config.has_root and not config.trust_listing:
+                    cached = await self._restore_snapshots(request, marker, markers) | cached
+                location = create_location(config, (markers | {marker}) - {""})
+                checked = [] if trusts_cache else [cached[name] for name in older_names if name in cached]
                 try:
-                    listing = await run_in_daemon_thread(self.durations.measure_listing, spec, trusts_cache, list_files)
+                    async with self._delegator.check_snapshots(location, checked) as has_same_files:
+                        arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
+                        list_files = partial(list_window, *arguments)
+                        listing = await run_in_daemon_thread(
+                            self.durations.measure_listing, spec, trusts_cache, list_files
+                        )
                 except IncompleteSnapshotError as error:
                     if path := await run_in_daemon_thread(_find_absent_root, config):
                         raise type(error)(f"the data root {path} does not exist on the leading replica") from error
@@ -137,6 +161,18 @@ class WindowLister:
             raise DataUnavailableError(f"its listing has not returned within {timeout_seconds:.0f} s") from None
         self._catalogs.add_listing(listing, marker)
         return listing
+
+    async def _restore_snapshots(
+        self, request: TrainingRequest, marker: str, markers: frozenset[str]
+    ) -> dict[str, Snapshot]:
+        if (key := (request.model, marker, request.settings.weight)) not in self._restored:
+            restored, name = dict[str, RestoredSnapshot](), request.snapshot.name
+            if stored := await read_stored_round(self._log, request):
+                settings, pattern = request.settings.get_data_settings(), request.pattern or derive_pattern(name) or ""
+                inspector = SnapshotInspector(self._config.snapshots, settings, marker, {}, (), markers, pattern)
+                restored = await run_in_daemon_thread(restore_snapshots, stored, inspector, name)
+            self._restored.setdefault(key, restored)
+        return {name: item.snapshot for name, item in self._restored[key].items()}
 
 
 def _find_absent_root(config: SnapshotSettings) -> str | None:

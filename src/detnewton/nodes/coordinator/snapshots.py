@@ -53,8 +53,6 @@ class FileListing:
     """The encoded path, size and version of each file."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
-    end_time_ns: int = 0
-    """The latest one."""
 
 
 @dataclass(frozen=True)
@@ -140,9 +138,7 @@ class SnapshotInspector:
             if not (is_denied or (isinstance(error.__cause__, FileNotFoundError) and not has_directory)):
                 raise
             files = FileListing()
-        manifest_digest = compute_snapshots_digest(
-            [encode_array(sent_manifest), *(file.content for file in manifest_files.values())]
-        )
+        manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
             return known
@@ -176,6 +172,19 @@ class SnapshotInspector:
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
 
+    def has_same_metadata(self, snapshot: Snapshot) -> bool:
+        """Return whether its marker and its stored manifests are unchanged."""
+        name = snapshot.catalog.snapshot
+        if self.has_marker(name) != snapshot.is_marked:
+            return False
+        return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
+
+    def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
+        """Use `entries`, which an earlier leader has listed, instead of listing the snapshot `name`."""
+        is_local = all(entry.change_time_ns for entry in entries)
+        fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
+        self._listings[name] = FileListing(entries, encode_array(fields))
+
     def _omit_other_weights(
         self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
     ) -> list[ShardExpectation]:
@@ -192,9 +201,8 @@ class SnapshotInspector:
                 (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
                 for entry, file in files.items()
             )
-            times_ns = [file.modification_time_ns or 0 for file in files.values()]
-            start_time_ns, end_time_ns = min(times_ns, default=math.inf), max(times_ns, default=0)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns, end_time_ns)
+            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -327,6 +335,10 @@ class SnapshotInspector:
             )
         shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
         return [shards[shard] for shard in sorted(shards)]
+
+
+def _compute_manifest_digest(sent_manifest: Sequence[ManifestEntry], files: Mapping[str, ManifestFile]) -> str:
+    return compute_snapshots_digest([encode_array(sent_manifest), *(file.content for file in files.values())])
 
 
 def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings | None) -> list[ManifestEntry]:

@@ -20,6 +20,7 @@ from detnewton.control.state import ClusterState, Retrain
 from detnewton.control.transitions import apply_command
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
+from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.listing import WindowLister
 from detnewton.nodes.coordinator.retrain_lookup import summarize_round
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -60,6 +61,7 @@ class LeaderTerm:
         state: ClusterState,
         config: DeploymentConfig,
         metrics: CoordinatorMetrics,
+        delegator: ListingDelegator,
     ) -> None:
         self.epoch = leadership.epoch
         self.log = log
@@ -68,7 +70,7 @@ class LeaderTerm:
         self.saved_state = state
         self.config = config
         self.changes = ChangeNotifier()
-        self.lister = WindowLister(config)
+        self.lister = WindowLister(config, log, delegator)
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
         """Of the attempts that have yielded, by retrain id and attempt number."""
         self.requested_ids: set[str] = set()

@@ -58,9 +58,11 @@ def list_window(
     cached_snapshots: Mapping[str, Snapshot] = {},
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
+    has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
+    Nor is a cached one that `has_same_files`, unless its marker or its manifest has changed.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
     window_size = spec.settings.window
@@ -85,8 +87,11 @@ def list_window(
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            if name in cached_names:
-                snapshot = cached_snapshots[name]
+            cached = cached_snapshots.get(name)
+            if cached and (
+                name in cached_names or (has_same_files(cached.catalog) and inspector.has_same_metadata(cached))
+            ):
+                snapshot = cached
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
             else:

@@ -27,7 +27,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, FingerprintReport, Inventory, TaskRole, WorkerProgress
+from detnewton.scheduler.messages import Allocation, TaskRole, WorkerProgress
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -59,12 +59,13 @@ class Relay:
             on_reference=self.hub.set_reference,
             on_replacement=lambda _link, message: self.hub.evict_process(message),
             on_path_message=self.hub.forward_path_message,
+            on_listing_request=lambda request: self.hub.send_listing_request(request),
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
         self._unavailable_since = math.inf
         self._workers: dict[str, _RelayedWorker] = {}
-        self._reports: list[Inventory | FingerprintReport | WorkerProgress] = []
+        self._reports: list[WorkerMessage] = []
         self._report_deadline = math.inf
         self._aggregator: RoundAggregator | None = None
         self._flush_timer: asyncio.TimerHandle | None = None

@@ -8,7 +8,14 @@ import msgspec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.optimizer.task import RoundTask, count_hessian_values
-from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import (
+    Acknowledgement,
+    Assignment,
+    ListingRequest,
+    Rejection,
+    RoundRequest,
+    WorkerMessage,
+)
 from detnewton.scheduler.messages import Allocation
 
 PROTOCOL_VERSION = 8
@@ -145,6 +152,7 @@ DownstreamMessage = (
     | Preload
     | Rejection
     | Acknowledgement
+    | ListingRequest
     | WorkerReplaced
     | EpochStarted
     | PathMessage

@@ -41,6 +41,7 @@ from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Regi
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
+    ListingRequest,
     Rejection,
     RejectionReason,
     RoundRequest,
@@ -250,6 +251,10 @@ class Hub:
     def send_rejection(self, rejection: Rejection) -> None:
         """Deliver a rejection that was not returned by `handle_message`, like an acknowledgement."""
         self._registry.send_reply(rejection)
+
+    def send_listing_request(self, request: ListingRequest) -> None:
+        """Deliver `request` once, like an acknowledgement."""
+        self._registry.send_reply(request)
 
     def forward_path_message(self, message: PathMessage) -> None:
         """On a relay: deliver the leader's `message` to the worker that it names."""

@@ -18,7 +18,7 @@ from detnewton.nodes.transport.frames import (
     WorkerLiveness,
     WorkerReplaced,
 )
-from detnewton.retrain.messages import Acknowledgement, Rejection, WorkerIdentity
+from detnewton.retrain.messages import Acknowledgement, ListingRequest, Rejection, WorkerIdentity
 
 _MAX_CONNECTIONS_PER_CLIENT = 4
 _MAX_QUEUED_REPLIES_PER_WORKER = 1024
@@ -64,7 +64,7 @@ class Connection:
         inferred_time = -math.inf if worker in self.silent_workers else self.channel.contact_time
         return max(self.contact_times.get(worker, -math.inf), inferred_time - _SILENCE_REPORT_SECONDS)
 
-    def send_reply(self, reply: Acknowledgement | Rejection) -> None:
+    def send_reply(self, reply: Acknowledgement | Rejection | ListingRequest) -> None:
         """Queue `reply`, unless the client has stopped reading."""
         if self.channel.queue_length < _MAX_QUEUED_REPLIES_PER_WORKER * (1 + len(self.authorized_workers)):
             self.channel.send(encode_value(reply))
@@ -138,7 +138,7 @@ class Registry:
         if process := self._processes.get(worker):
             process.last_route = connection
 
-    def send_reply(self, reply: Acknowledgement | Rejection) -> None:
+    def send_reply(self, reply: Acknowledgement | Rejection | ListingRequest) -> None:
         if process := self._processes.get(reply.worker):
             route = process.last_route
             (route if route in process.routes else process.get_newest_route()).send_reply(reply)

@@ -34,6 +34,7 @@ from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
+    ListingRequest,
     Rejection,
     RejectionReason,
     RoundRequest,
@@ -130,8 +131,10 @@ class Uplink:
         on_reference: Callable[[str, bytes], None] = lambda _digest, _blob: None,
         on_replacement: Callable[[Link, WorkerReplaced], None] = _close_replaced_link,
         on_path_message: Callable[[PathMessage], None] = lambda _message: None,
+        on_listing_request: Callable[[ListingRequest], None] = lambda _request: None,
     ) -> None:
-        """The callbacks are for a relay, which passes these messages on to its workers."""
+        """A relay passes the messages of the callbacks on to its workers."""
+        self._on_listing_request = on_listing_request
         self._on_reference = on_reference
         self._on_replacement = on_replacement
         self.links: list[Link] = []
@@ -189,6 +192,8 @@ class Uplink:
                 case Rejection():
                     level = logging.WARNING if message.reason is RejectionReason.MALFORMED else logging.INFO
                     logger.log(level, "rejected by %s: %s %s", link.url, message.reason, message.detail)
+                case ListingRequest():
+                    self._on_listing_request(message)
                 case EpochStarted():
                     link.epoch = message.epoch
                 case PathStalled() | PathProbe():

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from operator import attrgetter
 
-from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.errors import InputError
@@ -21,6 +21,7 @@ from detnewton.nodes.worker.failures import describe_error
 from detnewton.nodes.worker.fingerprints import poll_reports
 from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Listing, Storage
+from detnewton.nodes.worker.listing_requests import ListingResponder
 from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import warm_up_kernels
 from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RejectionReason, RoundRequest
@@ -41,7 +42,8 @@ class WorkerService:
     """Create it on the event loop. Every message passes through `uplink.send_message`."""
 
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
-        self.uplink = Uplink(self)
+        self._listings = ListingResponder(storage, lambda report: self.uplink.send_message(report))
+        self.uplink: Uplink = Uplink(self, on_listing_request=self._listings.set_request)
         self._loop = asyncio.get_running_loop()
         self._storage = storage
         self._preload = preload
@@ -99,6 +101,10 @@ class WorkerService:
         self._apply_event(lambda session: session.handle_acknowledgement(acknowledgement))
 
     async def run(self) -> None:
+        async with run_in_background(self._listings.run()):
+            await self._run_sessions()
+
+    async def _run_sessions(self) -> None:
         await run_in_daemon_thread(warm_up_kernels)
         while True:
             self._state_changed.clear()
