@@ -8,7 +8,6 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from detnewton.storage.archive.log import ResumeState
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.control.state import ClusterState
@@ -18,6 +17,7 @@ from detnewton.nodes.coordinator import file_watcher, listing, snapshots
 from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.storage.archive.log import ResumeState
 from tests.control.world import CONFIG
 from tests.coordinator.idle_leader import submit_snapshot
 from tests.support.shards import write_shards
@@ -30,7 +30,9 @@ class Leader:
     def __init__(self, root):
         config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
         self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), ListingDelegator(Mock()))
-        self.term.log.load_resume_state.return_value = ResumeState(published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None)
+        self.term.log.load_resume_state.return_value = ResumeState(
+            published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None
+        )
         self.listed_snapshots = []
         self.after_listing = lambda: None
 
@@ -189,7 +191,9 @@ async def test_lost_root_is_named_instead_of_the_marker(leader, tmp_path):
 
 
 async def test_configured_marker_with_content_is_no_data_file(leader, tmp_path):
-    leader.term.lister = listing.WindowLister(replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")), leader.term.log, ListingDelegator(Mock()))
+    leader.term.lister = listing.WindowLister(
+        replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")), leader.term.log, ListingDelegator(Mock())
+    )
     for name in "hour-1/DONE", "hour-2/DONE":
         (tmp_path / name).write_text("2027-01-08\nby the nightly job\n")
     async with leader.watch_files() as watcher:

@@ -105,15 +105,15 @@ def list_snapshot_files(
         shards = {name: find_shard_files(uri, name)} if name else list_shard_files(uri)
         directory_length = len(resolve_uri(uri)[1]) + 1
         for name, shard_files in shards.items():
-            for file in sorted(shard_files, key=attrgetter("path")):
-                if file.path[directory_length:] in location.markers:
+            for file in sorted(shard_files, key=attrgetter("path")) if len(shard_files) > 1 else shard_files:
+                if (path := file.path[directory_length:]) in location.markers:
                     continue
-                path = prefix + file.path[directory_length:]
-                file_site = location.find_site(path)
+                file_site = location.find_site(path := prefix + path)
                 if site is None or file_site in (site, EVERY_SITE):
-                    fields = file.size, file.is_splittable, file.version, file_site, file.change_time_ns
-                    entry = FileEntry(0, prefix + name, path, *fields)
-                    files[entry] = file
+                    size, time_ns = file.size, file.change_time_ns
+                    files[
+                        FileEntry(0, prefix + name, path, size, file.is_splittable, file.version, file_site, time_ns)
+                    ] = file
     return files
 
 
@@ -127,12 +127,12 @@ def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> Data
 def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
     """Return a digest that does not depend on the order of `entries`, nor on their change times. It is stored."""
     fields = attrgetter("age", "shard", "path", "byte_count", "is_splittable", "version", "site")
-    return xxhash.xxh3_128_hexdigest(encode_array(sorted(map(fields, entries))))
+    return xxhash.xxh3_128_hexdigest(encode_array(map(fields, sorted(entries))))
 
 
 def compute_change_digest(entries: Iterable[FileEntry]) -> str:
     """Return a digest that also differs for local copies or replacements that keep the modification times."""
-    return xxhash.xxh3_128_hexdigest(encode_array(sorted(entry.identity for entry in entries)))
+    return xxhash.xxh3_128_hexdigest(encode_array(entry.identity for entry in sorted(entries, key=attrgetter("path"))))
 
 
 def compute_site_digests(

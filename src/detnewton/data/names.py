@@ -4,6 +4,7 @@ import enum
 import heapq
 import re
 from collections.abc import Iterable
+from itertools import chain, pairwise
 from typing import AnyStr
 
 from detnewton.errors import InputError
@@ -70,6 +71,8 @@ def validate_name(kind: str, name: str) -> None:
 def parse_file_name(name: str) -> tuple[str, FileFormat | None]:
     """Return the name without its format suffix, which is the shard's name, and the format if it is a data file."""
     stem, _, suffix = name.rpartition(".")
+    if stem and suffix in _FORMATS:
+        return stem, _FORMATS[suffix]
     if suffix.casefold() in _COMPRESSION_SUFFIXES:
         stem, _, suffix = stem.rpartition(".")
     if stem and (file_format := _FORMATS.get(suffix.casefold())) is not None:
@@ -83,8 +86,8 @@ def get_format(name: str) -> FileFormat:
 
 def sort_names(names: list[AnyStr]) -> Iterable[AnyStr]:
     """One sort would hold the GIL throughout, so this merges runs that take about 10 ms each."""
-    starts = range(0, len(names), _SORT_RUN_LENGTH)
-    return heapq.merge(*(sorted(names[start : start + _SORT_RUN_LENGTH]) for start in starts))
+    runs = [sorted(names[start : start + _SORT_RUN_LENGTH]) for start in range(0, len(names), _SORT_RUN_LENGTH)]
+    return chain(*runs) if all(first[-1] <= second[0] for first, second in pairwise(runs)) else heapq.merge(*runs)
 
 
 def get_codec(name: str) -> str | None:

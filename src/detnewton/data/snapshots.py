@@ -84,7 +84,8 @@ def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
             if shard in shards:
                 raise InputError(f"{shards[shard][0].path} and {path}/{name} both belong to a shard named {shard!r}")
             shards[shard] = files
-    return {shard: shards[shard] for shard in sort_names(list(shards))}
+    names = list(sort_names(list(shards)))
+    return shards if names == list(shards) else {shard: shards[shard] for shard in names}
 
 
 def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:

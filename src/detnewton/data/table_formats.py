@@ -33,6 +33,8 @@ _DUCKLAKE_FILE = re.compile(r"ducklake-[0-9a-f-]{36}(-delete)?\.parquet")
 _DATE = r"20\d\d(0[1-9]|1[0-2])[0-3]\d(\d\d){0,3}"
 _HIVE_DIRECTORY = re.compile(rf"(base|(delete_)?delta_(?P<first>\d+))_(?!{_DATE}(_|$))(?P<last>\d+)(_\d+)?(_v\d+)?")
 """Hive pads a write id to 7 digits, and Impala does not."""
+_LOG_PREFIXES = ("base_", "delta_", "delete_delta_", "ducklake-")
+"""Every match of `_HIVE_DIRECTORY` or `_DUCKLAKE_FILE` has one."""
 _ORIGINAL_FILE = re.compile(r"\d{6}_\d+.*|.*_data\.\d+.*|part-.*")
 """Written by Hive, Impala or Spark before their table became transactional."""
 _YEAR_DIRECTORY = re.compile(r"(base|delta)(_(19|20)\d\d(0[1-9]|1[0-2])?){1,2}")
@@ -50,7 +52,8 @@ class _CommitMarker(msgspec.Struct):
 
 def check_entry_names(directory: str, names: Collection[str]) -> None:
     """Raise `InputError` if one of the `names` in `directory` belongs to a table's log."""
-    for name in names:
+    candidates = [n for n in names if n.startswith(_LOG_PREFIXES) or n.endswith(_ICEBERG_SUFFIXES) or n in _MARKERS]
+    for name in candidates:
         kind = "an Apache Iceberg table" if name.endswith(_ICEBERG_SUFFIXES) else _MARKERS.get(name)
         if _needs_hive_log(name, names):
             kind = "a transactional Hive table"
@@ -94,7 +97,7 @@ def iterate_unexplained_files(list_directory: Callable[[str], Directory], path: 
 
 def find_dated_shards(path: str, directory: Directory, list_directory: Callable[[str], Directory]) -> set[str]:
     """Return the names in `directory` that look like Hive's, if they all hold years and no file of Hive or Impala."""
-    names = set(filter(_is_hive_directory, directory))
+    names = set(filter(_is_hive_directory, filter(_HIVE_DIRECTORY.fullmatch, directory)))
     if not all(map(_YEAR_DIRECTORY.fullmatch, names)):
         return set()
     children = (child for name in names if directory[name] is None for child in list_directory(f"{path}/{name}"))

@@ -61,7 +61,8 @@ from detnewton.verdicts.served_model import ServedModel, build_served_model
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 6e-5
 _CHECK_SECONDS_PER_SPLIT = 1e-5
-"""The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
+"""The intervals between scheduling steps, and between assessments of a request, grow with their cost.
+In a large pool, there are two steps for each report of a worker."""
 _REPORTS_PER_SECOND = 4000
 _RENEWAL_SECONDS = 10.0
 
@@ -155,7 +156,8 @@ class RetrainMachine:
         members = self.members
         if not self._instructions:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
-                self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
+                step_seconds = _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
+                self._step_time = now + max(step_seconds, len(members.workers) / _REPORTS_PER_SECOND / 2)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
                 if not members.has_started:
                     self._resumed = self._resume_table()

@@ -40,6 +40,9 @@ class SnapshotComparison:
 
     def set_holding(self, worker: Worker, holding: Holding, is_repeated: bool) -> None:
         """`is_repeated` means that the snapshot is in `Inventory.repeated_snapshots`."""
+        if holding.files is None and worker not in self.holdings:  # It changes no shard's copies.
+            self.root_readers[worker] = holding
+            return
         self.revisit_worker(worker)
         self._listing_digests[worker] = holding.digest if holding.is_marked and not is_repeated else ""
         if self.holdings.get(worker) == holding:

@@ -127,7 +127,7 @@ class _TableBuilder:
         self._catalog = catalog
         self._holdings = holdings
         self._verdicts = verdicts
-        self._shards = {shard.shard: shard for shard in catalog.shards}
+        self._shards = catalog.shards_by_name
         self._files = {file.path: file for shard in catalog.shards for file in shard.files or ()}
         for name in sorted(verdicts):
             self._files |= verdicts[name].files | verdicts[name].resized_files

@@ -276,8 +276,9 @@ class Scheduler:
             for (index, attempt), key, is_new in zip(attempts.items(), keys, lacks_summary, strict=True)
         ]
         ages = table.split_ages[indices].tolist()
+        has_copies = [holding.files is not None for holding in worker.holdings]
         digests = [
-            self._compute_expected_digest(worker, age, table.get_split(index))
+            self._compute_expected_digest(worker, age, table.get_split(index)) if has_copies[age] else 0
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))

@@ -91,6 +91,8 @@ class _Process:
 
     def get_newest_route(self) -> Connection:
         """Prefer a subscribed one."""
+        if len(self.routes) == 1:
+            return next(iter(self.routes))
         return (self.get_subscribed_routes() or list(self.routes))[-1]
 
 
