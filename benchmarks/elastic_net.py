@@ -81,7 +81,10 @@ def compare_with_library(library, location, dataset, directory, arguments):
         assert compare_runs(library, [own_run], [peer_run], dataset, l2, l1) <= MAX_GAP
 
 
-COMPARISONS = {"spark": compare_with_spark, **{name: partial(compare_with_library, name) for name in ("glum", "scikit-learn")}}
+COMPARISONS = {
+    "spark": compare_with_spark,
+    **{name: partial(compare_with_library, name) for name in ("glum", "scikit-learn")},
+}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)

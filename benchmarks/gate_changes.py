@@ -5,6 +5,7 @@ volume or signal strength, follows a large hour. Another model then runs on ordi
 start. Each model is compared with the one in service by its true log-loss.
 """
 
+import argparse
 import shutil
 import tempfile
 from pathlib import Path
@@ -115,12 +116,12 @@ class Impressions:
         return float(np.mean(np.logaddexp(0, margins) - self._probabilities * margins))
 
 
-def run_setting(seed, hour_count, max_cell_count):
+def run_setting(seed, arguments):
     """Return (group, is_published, true relative increase of the log-loss) for each compared retrain."""
     generator, results = np.random.default_rng(seed), []
     impressions, holdout_fraction = Impressions(generator), float(generator.choice([0, 0, 0.01, 0.2]))
     parameter_count = impressions.feature_count + impressions.campaign_count
-    max_row_count = min(200_000, max_cell_count // parameter_count)
+    max_row_count = min(200_000, arguments.cells // parameter_count)
 
     def write_hour(snapshot, row_count):
         (directory := cluster.data_directory / snapshot).mkdir(parents=True)
@@ -153,7 +154,8 @@ def run_setting(seed, hour_count, max_cell_count):
         try:
             write_hour("hour-000", max_row_count)
             cluster.wait_until_ready()
-            for index, (group, (before, after)) in enumerate(CHANGES.items(), 1):
+            for index, group in enumerate(arguments.changes, 1):
+                before, after = CHANGES[group]
                 served = run_retrain("hour-000", f"change-{index}", before)
                 factor = 10 ** -generator.uniform(0.3, 3) if index == 1 or generator.random() < 0.3 else 1.0
                 impressions.set_strength(generator.choice([1, 1, 0.8, 1.25]))
@@ -165,7 +167,7 @@ def run_setting(seed, hour_count, max_cell_count):
             group = format_ordinary_group(click_ratio)
             write_hour("hour-100", row_count)
             served, churn = run_retrain("hour-100", "ordinary", {}), generator.choice([0, 0.02])
-            for hour in range(1, 1 + hour_count * (served.state == "published")):
+            for hour in range(1, 1 + arguments.hours * (served.state == "published")):
                 impressions.replace_campaigns(churn)
                 served = compare_hour(f"hour-{100 + hour}", row_count * compute_volume_factor(hour), served, group, {})
         finally:
@@ -174,4 +176,6 @@ def run_setting(seed, hour_count, max_cell_count):
 
 
 if __name__ == "__main__":
-    run_study(run_setting, __doc__, default_setting_count=20, default_cell_count=MAX_CELL_COUNT)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--changes", nargs="+", choices=CHANGES, default=list(CHANGES))
+    run_study(run_setting, parser, default_setting_count=20, default_cell_count=MAX_CELL_COUNT)

@@ -4,6 +4,7 @@ For each random setting, a model of a large hour is followed by hours of up to 1
 compared with it. Another model then runs on ordinary traffic, whose volume swings threefold in a day.
 """
 
+import argparse
 import math
 
 import numpy as np
@@ -17,7 +18,7 @@ from tests.verdicts.trainer import Trainer
 MAX_CELL_COUNT = 30_000_000
 
 
-def run_setting(seed, hour_count, max_cell_count):
+def run_setting(seed, arguments):
     """Return (group, is_published, true relative increase of the log-loss) for each retrain after a model's first."""
     threadpool_limits(1)
     generator, results = np.random.default_rng(seed), []
@@ -27,7 +28,7 @@ def run_setting(seed, hour_count, max_cell_count):
     is_weighted, holdout_fraction = generator.random() < 0.5, float(generator.choice([0, 0, 0.01, 0.2]))
     population = Population(seed, feature_count, click_rate)
     row_share = click_rate + sampling_rate * (1 - click_rate)
-    max_row_count = min(3_000_000, max_cell_count // feature_count)
+    max_row_count = min(3_000_000, arguments.cells // feature_count)
     settings = {"holdout_fraction": holdout_fraction, "negative_sampling_rate": 1.0 if is_weighted else sampling_rate}
 
     def run_hour(trainer, row_count, group):
@@ -54,10 +55,15 @@ def run_setting(seed, hour_count, max_cell_count):
     row_count = math.exp(generator.uniform(math.log(max_row_count / 300), math.log(max_row_count / 4)))
     click_ratio = row_count / row_share * click_rate / feature_count
     group = format_ordinary_group(click_ratio)
-    for hour in range(hour_count):
+    for hour in range(arguments.hours):
         run_hour(trainer, row_count * compute_volume_factor(hour), group)
     return results
 
 
 if __name__ == "__main__":
-    run_study(run_setting, __doc__, default_setting_count=40, default_cell_count=MAX_CELL_COUNT)
+    run_study(
+        run_setting,
+        argparse.ArgumentParser(description=__doc__),
+        default_setting_count=40,
+        default_cell_count=MAX_CELL_COUNT,
+    )

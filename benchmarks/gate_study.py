@@ -1,6 +1,5 @@
 """The command line and the table of both errors that the studies of the release gate share."""
 
-import argparse
 import math
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -29,13 +28,11 @@ def print_table(results, prefix=""):
         print(f"| {prefix}{group} | {' | '.join(cells)} |", flush=True)
 
 
-def run_study(run_setting, description, default_setting_count, default_cell_count):
+def run_study(run_setting, parser, default_setting_count, default_cell_count):
     """Print each setting's rows of the table as it ends, and then the totals.
 
-    `run_setting(seed, hour_count, max_cell_count)` returns, by retrain, (group, is_published, true relative increase of
-    the log-loss).
+    `run_setting(seed, arguments)` returns (group, is_published, true relative increase of the log-loss) by retrain.
     """
-    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--settings", type=int, default=default_setting_count)
     parser.add_argument("--hours", type=int, default=168)
@@ -45,7 +42,7 @@ def run_study(run_setting, description, default_setting_count, default_cell_coun
     seeds, all_results = range(arguments.first_seed, arguments.first_seed + arguments.settings), []
     print("Published of all models, by the true increase of the log-loss:", ", ".join(INCREASE_CLASSES))
     with ProcessPoolExecutor(arguments.processes) as executor:
-        setting_results = executor.map(partial(run_setting, hour_count=arguments.hours, max_cell_count=arguments.cells), seeds)
+        setting_results = executor.map(partial(run_setting, arguments=arguments), seeds)
         for seed, results in zip(seeds, setting_results, strict=True):
             print_table(results, prefix=f"seed {seed}, ")
             all_results += results

@@ -226,6 +226,10 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
             await asyncio.sleep(0.1)
         await asyncio.sleep(IDLE_SECONDS)
         for index in range(workload.window - 1, workload.window - 1 + arguments.retrains):
+            if arguments.failover and index == workload.window + arguments.retrains - 2:
+                (term := leader.term).end("the benchmark starts another term")
+                while leader.term in (term, None):
+                    await asyncio.sleep(0.1)
             probe.samples, probe.delays, probe.commits, probe.stalls = [], [], [], []
             probe.add_sample()
             retrain_id = await call_client(partial(client.submit_retrain, f"hour-{index:03}", **options))
@@ -310,6 +314,7 @@ if __name__ == "__main__":
     parser.add_argument("--curvature", default="auto")
     parser.add_argument("--worker-processes", type=int, default=3)
     parser.add_argument("--scripted-sites", action="store_true", help="use `light_sites`; only for the shared layout")
+    parser.add_argument("--failover", action="store_true", help="run the last retrain in a new leader term")
     parser.add_argument("--leader-cores", type=int, default=2)
     parser.add_argument("--data-directory", type=Path, help="keeps the snapshots for another run with the same files")
     raise_descriptor_limit()

@@ -24,6 +24,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from botocore.exceptions import BotoCoreError, ClientError
+from moto.server import ThreadedMotoServer
 
 from benchmarks.pool_runs import evict_files
 from detnewton import Client
@@ -95,6 +96,21 @@ def run_minio(directory):
             process.terminate()
 
 
+@contextmanager
+def run_moto(_directory):
+    """Yield its port on loopback. It needs no binary, but is too slow for a measurement."""
+    server = ThreadedMotoServer(HOST, port=0, verbose=False)
+    server.start()
+    try:
+        create_client(port := server.get_host_and_port()[1]).create_bucket(Bucket=BUCKET)
+        yield port
+    finally:
+        server.stop()
+
+
+SERVERS = {"minio": run_minio, "moto": run_moto}
+
+
 def write_snapshots(directory, port, layout, snapshots):
     """Return the file of which every file is a copy. It thus has the same optimum as a snapshot."""
     generator = np.random.default_rng(0)
@@ -156,6 +172,7 @@ def time_link(uri, byte_count):
 
 def compare_stores(name, directory, proxy, arguments):
     layout, uri = LAYOUTS[name], format_uri(proxy.server_port, "data")
+    layout = layout._replace(file_count=arguments.files or layout.file_count)
     original = write_snapshots(directory, proxy.upstream_port, layout, ["hour"])
     size, needed = original.stat().st_size, count_needed_bytes(original, {"label", *layout.list_features()})
     print(f"{name}: {layout.file_count} files of {size / 1e6:.2f} MB, {2 + math.floor(size / 32e6)} requests allowed")
@@ -218,6 +235,8 @@ def main():
     parser.add_argument("--cases", nargs="+", choices=[*LAYOUTS, *other_cases], default=[*LAYOUTS, *other_cases])
     parser.add_argument("--workers", type=int, nargs="+", default=[2])
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--files", type=int, help="replaces each layout's file count")
+    parser.add_argument("--server", choices=SERVERS, default="minio")
     arguments = parser.parse_args()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     cores = sorted(os.sched_getaffinity(0))
@@ -225,7 +244,7 @@ def main():
         with (
             tempfile.TemporaryDirectory() as directory,
             use_cores(cores[NODE_CORE_COUNT + 1 :: 2]),
-            run_minio(Path(directory)) as port,
+            SERVERS[arguments.server](Path(directory)) as port,
             use_cores(cores[NODE_CORE_COUNT::2]),
             StoreProxy(port, LATENCY_SECONDS, BYTES_PER_SECOND) as proxy,
             use_cores(cores[:NODE_CORE_COUNT]),

@@ -33,7 +33,7 @@ def run_retrain(client, snapshot, dataset, optimum, curvature, **settings):
     """Print one result. Return the final model, and the independent gap after each of the first rounds."""
     start, max_rounds = time.monotonic(), 600 if curvature is Curvature.LBFGS else 40
     retrain_id = client.submit_retrain(
-        snapshot, l2=L2, curvature=curvature, gate=False, max_rounds=max_rounds, **settings
+        snapshot, l2=L2, curvature=curvature, gate=False, allow_older=True, max_rounds=max_rounds, **settings
     )
     status = client.wait_for_retrain(retrain_id)
     seconds, versions = time.monotonic() - start, range(status.version - status.round_count + 1, status.version + 1)

@@ -77,7 +77,9 @@ def run_hours(spec, arguments):
 
 
 def run_seed(arguments, spec, seed):
-    return (run_release if arguments.release else run_hours)(replace(spec, seed=seed, shard_count=arguments.shards or spec.shard_count), arguments)
+    return (run_release if arguments.release else run_hours)(
+        replace(spec, seed=seed, shard_count=arguments.shards or spec.shard_count), arguments
+    )
 
 
 def count_values(values):

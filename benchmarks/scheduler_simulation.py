@@ -14,10 +14,10 @@ SEEDS_PER_CLUSTER = 5
 MAX_RECOVERY_RATIO = 2.0
 
 
-def run_cluster(first_seed, worker_count):
+def run_cluster(first_seed, end_seed, worker_count):
     trials = []
     try:
-        trials.extend(run_trials(first_seed, SEEDS_PER_CLUSTER, worker_count))
+        trials.extend(run_trials(first_seed, min(SEEDS_PER_CLUSTER, end_seed - first_seed), worker_count))
     except Exception:
         return trials, f"seed {first_seed + len(trials)}: {traceback.format_exc(limit=-1)}"
     return trials, None
@@ -32,7 +32,9 @@ def main():
     arguments = parser.parse_args()
     first_seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds, SEEDS_PER_CLUSTER)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        results = list(executor.map(partial(run_cluster, worker_count=arguments.workers), first_seeds))
+        results = list(
+            executor.map(partial(run_cluster, end_seed=first_seeds.stop, worker_count=arguments.workers), first_seeds)
+        )
     trials, errors = [trial for items, _ in results for trial in items], [error for _, error in results if error]
     late = [trial for trial in trials if trial.recovery_ratio > MAX_RECOVERY_RATIO]
     print(*errors, *late, sep="\n")

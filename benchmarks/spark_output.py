@@ -4,8 +4,8 @@ Run from the repository root, with `minio` on PATH, after `python -P benchmarks/
 python -m benchmarks.spark_output DIRECTORY
 """
 
+import argparse
 import os
-import sys
 import tempfile
 from pathlib import Path
 
@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.testing import assert_allclose, assert_array_equal
 
-from benchmarks.object_store import run_minio
+from benchmarks.object_store import SERVERS
 from benchmarks.pool_runs import SourceFile, run_retrain
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.parquet.fields import Job
@@ -69,7 +69,11 @@ def train_hours(root, directory, port):
 
 if __name__ == "__main__":
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-    for file_path in sorted(Path(sys.argv[1]).glob("types/*/*.parquet")):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--server", choices=SERVERS, default="minio")
+    arguments = parser.parse_args()
+    for file_path in sorted(arguments.directory.glob("types/*/*.parquet")):
         compare_cells(file_path)
-    with tempfile.TemporaryDirectory() as temporary_directory, run_minio(Path(temporary_directory)) as minio_port:
-        train_hours(Path(sys.argv[1]), Path(temporary_directory), minio_port)
+    with tempfile.TemporaryDirectory() as name, SERVERS[arguments.server](Path(name)) as server_port:
+        train_hours(arguments.directory, Path(name), server_port)

@@ -1,0 +1,148 @@
+"""Every program in `benchmarks/` runs at its smallest size. Each checks its own results; no time is compared."""
+
+import contextlib
+import os
+import shlex
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from detnewton.cluster.ports import PortReservations
+from tests.support.shards import write_columns
+from tests.support.waiting import wait_until
+
+ROOT = Path(__file__).parent.parent
+ARGUMENTS = {
+    "catalog_listing": "--files 5 --window 2",
+    "combine": "--workers 8 --features 5 --rows 2000",
+    "commands": "--workers 1 --repeats 1",
+    "consecutive_hours": "--workers 4 --hours 1",
+    "consensus_failover": "--trials 1 --fault kill --role leader",
+    "consensus_growth": "--seconds 1",
+    "consensus_soak": "--seconds 0.1",
+    "corrupt_parquet": "--trials 1",
+    "differential": "--count 1 --first-seed 1 --schedule none",
+    "elastic_net": "scikit-learn --peer-python {python} --rows 8000 --features 3 --workers 1 --penalty 1e-2 1e-3",
+    "estimator": "--rows 3000 --repeats 1",
+    "file_count_growth": "--rows 4000 --files 4 --repeats 1",
+    "file_layouts": "--layouts float64 --rows 8000 --features 3 --repeats 1",
+    "gate_changes": "--settings 1 --hours 1 --processes 1 --cells 100000 --first-seed 3 --changes 'dropped column'",
+    "gate_conflicts": "--weeks 1 --hours 1",
+    "gate_errors": "--settings 1 --hours 2 --processes 1 --first-seed 1 --cells 400000",
+    "gate_week": "--hours 4 --campaigns 5 --rows 30000",
+    "generate": "--rows 2000 --features 3",
+    "history_commit": "--record-mib 0.1 --commits 2",
+    "history_month": "--hours 2",
+    "leader_failover": "--trials 1 --faults kill --etcd-roles follower",
+    "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
+    "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
+    "--round-seconds 0.1",
+    "month_of_retrains": "--retrains 2 --replicas 1 --manifest-shards 10",
+    "object_store": "--server moto --cases small --files 2 --workers 1 --repeats 1",
+    "peers": "--peer-python {python} --peers scikit-learn:float32:1e-5 --rows 8000 --features 3 --repeats 1",
+    "penalty_sweep": "--rows 8000 --features 3 --workers 1 --repeats 1 --l2 0.01",
+    "pool_capacity": "--cases stream --rows 40000 --repeats 1",
+    "predict": "--rows 8000 --features 3",
+    "rivals": "--plot {directory}/plot.png --cases regional --curvatures auto --shards 1",
+    "rounds": "small --shards 10 --seeds 1 --warm-hours 1 --processes 1",
+    "scaling": "8000x3 --shards 1 --repeats 1",
+    "scheduler_simulation": "--seeds 1 --workers 4 --processes 1",
+    "scoring": "--rows 100 --repeats 1 --formats onnx",
+    "step_error": "--plot {directory}/plot.png --workers 10 30",
+    "stragglers": "--scenarios undisturbed --workers 2",
+    "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
+    "warm_worker": "--rows 20000 --features 3 --threads 1",
+    "wide_area_faults": "--trials 1 --node relay",
+    "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",
+}
+"""By module. Text after a colon distinguishes further runs."""
+CHILD_PROGRAMS = {"peer_fits": "peers", "elastic_net_fits": "elastic_net"}
+"""With the benchmark that starts each."""
+DEPLOYMENT_PROGRAMS = ["faults", "gradients", "machine", "nodes", "prepare", "report", "retrains", "versions"]
+SPARK_PROGRAMS = ["spark_job", "spark_output"]
+
+
+@contextlib.contextmanager
+def start_benchmark(module, *arguments, output=subprocess.PIPE):
+    command = [sys.executable, "-m", f"benchmarks.{module}", *map(str, arguments)]
+    options = {"stdout": output, "stderr": subprocess.STDOUT, "text": True, "start_new_session": True}
+    with subprocess.Popen(command, cwd=ROOT, **options) as process:
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def run_benchmark(module, *arguments):
+    with start_benchmark(module, *arguments) as process:
+        output, _ = process.communicate()
+    assert process.returncode == 0, output
+    return output
+
+
+def test_every_benchmark_has_a_run():
+    paths = (path for path in (ROOT / "benchmarks").rglob("*.py") if '"__main__"' in path.read_text())
+    modules = {".".join(path.relative_to(ROOT / "benchmarks").with_suffix("").parts) for path in paths}
+    tested = {name.partition(":")[0] for name in ARGUMENTS} | {f"deployment.{name}" for name in DEPLOYMENT_PROGRAMS}
+    assert tested >= set(CHILD_PROGRAMS.values())
+    assert modules == tested.union(CHILD_PROGRAMS, SPARK_PROGRAMS)
+
+
+@pytest.mark.parametrize("name", ARGUMENTS)
+def test_benchmark_runs(name, tmp_path):
+    arguments = (word.format(python=sys.executable, directory=tmp_path) for word in shlex.split(ARGUMENTS[name]))
+    assert run_benchmark(name.partition(":")[0], *arguments)
+
+
+def test_spark_job_runs(tmp_path, monkeypatch):
+    pytest.importorskip("pyspark", reason="benchmarks/spark_job.py needs PySpark and Java, and uses no product code")
+    monkeypatch.setenv("SPARK_LOCAL_IP", "127.0.0.1")
+    run_benchmark("spark_job", tmp_path)
+    assert list(tmp_path.glob("types/*/*.parquet"))
+
+
+def test_spark_output_runs_on_files_in_the_layout_of_spark(tmp_path):
+    generator = np.random.default_rng(0)
+    for name in "types/snappy-v1", *(f"clicks/dt=2027-03-01/hour=00/region={site}" for site in ("east", "west")):
+        values = generator.normal(size=(2000, 9))
+        columns = {
+            "x": values[:, 0],
+            "null_x": generator.normal(size=len(values)),
+            "list": values[:, 1:3].tolist(),
+            "vector": [{"type": 0, "size": 6, "indices": [*range(6)], "values": row} for row in values[:, 3:].tolist()],
+            "label": (values[:, 0] > generator.logistic(size=len(values))).astype(np.int32),
+        }
+        write_columns(tmp_path / name / "part-0.parquet", columns)
+    (tmp_path / "clicks/dt=2027-03-01/hour=00/_SUCCESS").touch()
+    output = run_benchmark("spark_output", tmp_path, "--server=moto")
+    assert "cells are equal" in output and "hour=00, 2 files" in output
+
+
+def test_deployment_benchmark_runs(tmp_path):
+    plan, hosts, reads_path = tmp_path / "plan", ["127.0.7.1", "127.0.7.2"], tmp_path / "reads.log"
+
+    def run_on_hosts(module, *arguments):
+        for host in hosts:
+            run_benchmark(f"deployment.{module}", plan, host, *arguments)
+
+    with contextlib.ExitStack() as stack:
+        options = [f"--{name}-directory={tmp_path / name}" for name in ("data", "state", "log")]
+        options += ["--features=5", f"--port={stack.enter_context(PortReservations()).reserve_free_port()}"]
+        options += [f"--replicas=east={hosts[0]}", f"--relays=east={hosts[0]}"]
+        options += ["--workers", *(f"east={host}" for host in hosts)]
+        run_benchmark("deployment.prepare", plan, *options, "--series=default,rows=20000,files=2,cases=cold")
+        run_on_hosts("machine", "generate", "default")
+        stack.callback(run_on_hosts, "machine", "kill")
+        run_on_hosts("machine", "start")
+        run_benchmark("deployment.retrains", plan, hosts[0], "default", "--pause-seconds=0")
+        with reads_path.open("w") as output, start_benchmark("deployment.versions", plan, output=output):
+            wait_until(lambda: reads_path.read_text().count("\n") > 1)
+        run_benchmark("deployment.versions", plan, "--check", reads_path)
+        run_on_hosts("gradients", "default")
+        run_on_hosts("machine", "collect", tmp_path / "collected")
+    run_benchmark("deployment.report", plan, tmp_path / "collected")
