@@ -266,6 +266,14 @@ class ForgetRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     site: str | None = None
 
 
+class SiteRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    site: str
+
+
+class SuspendedSites(msgspec.Struct, frozen=True):
+    suspended_sites: list[str]
+
+
 class WorkerList(msgspec.Struct, frozen=True):
     workers: list[WorkerStatus]
 
@@ -324,6 +332,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     models: list[ModelStatus] = []
     disconnected_workers: list[WorkerStatus] = []
     """Expected, because they were once connected, and have been neither replaced nor forgotten."""
+    suspended_sites: list[str] = []
+    """No retrain reads or counts their files."""
     problems: list[Problem] = []
     """Critical ones first."""
 

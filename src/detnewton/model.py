@@ -84,6 +84,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """By vector column, in lower case: its length in training. Unset if there is none, and before release 0.4.0."""
     decimal_comma_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     """Those, in lower case, whose text had a decimal comma in training. Scoring assumes no decimal point in them."""
+    suspended_sites: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """An operator had suspended them, so neither the objective nor `coverage` counts their rows. Unset if none."""
     format_version: int = MODEL_FORMAT_VERSION
     """2 is raised to 3 or 4 if the other fields require it."""
 

@@ -66,6 +66,8 @@ def get_hour(name):
 class World:
     """Every attribute is immutable, so a shallow copy is an independent world."""
 
+    config = CONFIG
+
     def __init__(self, hours=(1, 2), max_running_count=1):
         self.state, self.now, self.step, self.version = ClusterState(cluster_id="first"), 6000.0, 0, 0
         self.max_running_count = max_running_count
@@ -104,9 +106,9 @@ class World:
 
     def apply(self, command=None, **observations):
         self.step, before = self.step + 1, self.state
-        state = apply_command(before, command, CONFIG, self.now) if command else before
+        state = apply_command(before, command, self.config, self.now) if command else before
         observations = Observations(max_running_count=self.max_running_count, **observations)
-        self.state = state = apply_plan(state, observations, CONFIG, self.now)
+        self.state = state = apply_plan(state, observations, self.config, self.now)
         unfinished, running = state.list_unfinished(), state.list_running()
         self.attempt_steps = {(item.id, item.attempt.number): self.step for item in running} | self.attempt_steps
         targets = {item.target for item in unfinished if item.is_runnable}

@@ -2,14 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 
-@expect_known_issue("a worker with two connected relays has no direct path over which it could be told of the stall")
-async def test_request_arrives_before_the_heartbeat_timeout_of_the_relays(network):
+@pytest.mark.parametrize("is_idle", [False, True])
+async def test_request_arrives_before_the_heartbeat_timeout_of_the_relays(network, is_idle):
     replica = await network.start_replica()
     upstream = await network.enter_async_context(TcpProxy(replica.url))
     relay_urls = [network.start_relay(name, [upstream.url])[0] for name in ("first", "second")]
@@ -20,8 +21,15 @@ async def test_request_arrives_before_the_heartbeat_timeout_of_the_relays(networ
     await worker.wait_for_request(request)
     await wait_until_async(lambda: worker.uplink.get_urls() == set(relay_urls))
 
+    if is_idle:
+        replica.hub.set_assignment(None)
+        await wait_until_async(lambda: worker.uplink.active_link is None)
+
     upstream.stall_traffic()
+    if is_idle:
+        replica.hub.set_assignment(build_assignment())
     replica.hub.set_request(request := build_request(2))
 
-    await asyncio.sleep(5)
-    check_expectation(worker.request and worker.request.tag == request.tag, worker.uplink.get_urls())
+    async with asyncio.timeout(5):
+        await worker.wait_for_request(request)
+    assert worker.uplink.get_urls() == {replica.url, *relay_urls}

@@ -20,6 +20,7 @@ COMMANDS = {
     "retrain": "Trigger, follow or cancel a retrain",
     "status": "Show the replicas, the workers and the current retrain",
     "forget": "Stop expecting workers that were removed",
+    "site": "Suspend or resume training on a site's files",
     "model": "Get, list, export, revert or override models",
     "init": "Create a deployment's configuration, certificates and tokens",
     "credential": "Issue a credential for a worker or a relay",

@@ -184,6 +184,16 @@ class Client:
         response = self._pool.write("POST", "/v1/workers/forget", api.ForgetRequest(workers, site))
         return response.decode(api.WorkerList).workers
 
+    def suspend_site(self, site: str) -> list[str]:
+        """Train every model without the files of `site`, and return the suspended sites."""
+        response = self._pool.write("POST", "/v1/sites/suspend", api.SiteRequest(site))
+        return response.decode(api.SuspendedSites).suspended_sites
+
+    def resume_site(self, site: str) -> list[str]:
+        """Train on the files of `site` again, and return the sites that remain suspended."""
+        response = self._pool.write("POST", "/v1/sites/resume", api.SiteRequest(site))
+        return response.decode(api.SuspendedSites).suspended_sites
+
     def _get_channel(self, name: str) -> ChannelReader:
         if name not in self._channels:
             raise InputError(f"the channel must be 'published' or 'latest', got {name!r}")

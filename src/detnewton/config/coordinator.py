@@ -57,6 +57,8 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     """Replaces `root` by one root for each site. A site's shard names then start with `SITE/`."""
     site_partition: str | None = None
     """A partition key. A site reads only the files whose path has a directory `KEY=SITE`."""
+    site_readers: dict[str, tuple[str, ...]] = {}
+    """By site: the other sites whose workers may read its files in the root, after their own."""
     shards: tuple[str, ...] = ()
     """The shards that every snapshot must have. One whose files are late still counts in the denominator."""
     max_shard_rows: Annotated[int, Meta(ge=1)] | None = None
@@ -78,6 +80,11 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     def __post_init__(self) -> None:
         if self.site_roots and (self.root is not None or self.site_partition is not None):
             raise ValueError("site_roots cannot be combined with root or site_partition")
+        if self.site_readers and not (self.site_roots or self.site_partition):
+            raise ValueError("site_readers needs site_roots or site_partition; without them, any site reads any file")
+        sites = set(self.site_readers).union(*self.site_readers.values())
+        if self.site_roots and (unknown_sites := sorted(sites - self.site_roots.keys())):
+            raise ValueError(f"site_readers names the sites {unknown_sites}, which site_roots lacks")
 
     @property
     def has_root(self) -> bool:

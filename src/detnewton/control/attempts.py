@@ -19,9 +19,11 @@ from detnewton.control.publication import publish_attempt
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.formats.snapshot_pattern import parse_logical_time
 
 MAX_RECORDED_ROUND_COUNT = 100
 MAX_ERROR_COUNT = 2
+SUSPENSION_CHANGE = "it is listed again, because a site was suspended or resumed"
 
 
 def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bool:
@@ -33,7 +35,10 @@ def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bo
 
 def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
     """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
-    if attempt.files is None or attempt.files.digest != files.digest or attempt.shard_errors:
+    if attempt.files is None or attempt.shard_errors:
+        return False
+    is_restriction = attempt.state is RetrainState.PUBLISHED and files.is_restriction_of(attempt.files)
+    if attempt.files.digest != files.digest and not is_restriction:
         return False
     if attempt.state is RetrainState.PUBLISHED and retrain.request.publish:
         return is_in_service(state, retrain, attempt)
@@ -46,13 +51,14 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
     previous_key = record.previous_key if record and is_recorded and not retrain.allows_older else ""
-    # Without listed files or a manifest, the key does not depend on the content.
-    if (
-        isinstance(listing, FileSet)
-        and listing.snapshot_key == previous_key
-        and (listing.file_count or request.manifest)
-    ):
-        listing = f"{request.snapshot.name!r} still has the files of an earlier due time or logical_time"
+    if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
+        listing = SUSPENSION_CHANGE
+    if isinstance(listing, FileSet) and record and previous_key:
+        sites = listing.site_keys.keys() & record.previous_site_keys.keys()
+        has_same_sites = bool(sites) and all(listing.site_keys[s] == record.previous_site_keys[s] for s in sites)
+        # Without listed files or a manifest, the key does not depend on the content.
+        if has_same_sites or (listing.snapshot_key == previous_key and (listing.file_count or request.manifest)):
+            listing = f"{request.snapshot.name!r} still has the files of an earlier due time or logical_time"
     if isinstance(listing, str):
         if attempt.files is not None:
             draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={}, failed_check=None)
@@ -71,6 +77,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if (result := retrain.result) and not result.shard_errors:
         draft.update_attempt(retrain.id, is_follow_up=listing != result.files and listing.has_same_keys(result.files))
+    if is_recorded and listing.site_keys and parse_logical_time(request.pattern, request.snapshot.name) is None:
+        draft.update_snapshot(request.model, request.snapshot.name, site_keys=listing.site_keys)
     if is_recorded and attempt.origin is Origin.SCHEDULE:
         draft.update_snapshot(request.model, request.snapshot.name, key=listing.snapshot_key)
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:

@@ -175,6 +175,11 @@ class ForgetWorkers(ClientCommand, frozen=True):
     selection: ForgetRequest
 
 
+class SetSiteSuspension(ClientCommand, frozen=True):
+    site: str
+    is_suspended: bool
+
+
 class RestoreCluster(msgspec.Struct, frozen=True):
     """The state was stored under another `cluster_id`."""
 

@@ -90,6 +90,7 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         if retrain.attempt.state is RetrainState.PUBLISHED
         or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
         if retrain.attempt.files and retrain.cancelled_revision <= retrain.request_revision
+        if retrain.attempt.files.suspended_sites == state.suspended_sites
         if now < retrain.requested_at + config.timing.deadline_seconds
     ]
 

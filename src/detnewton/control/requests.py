@@ -91,8 +91,11 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
             return bool(rollback or admission.find_last_queued(state, request.model))
     # If it may not run again, only a request with new data has to be told so.
     return bool(rollback or admission.describe_queue_conflict(state, finished)) and (
-        files.snapshot_key == earlier_files.snapshot_key
-        and files.window_keys.items() <= earlier_files.window_keys.items()
+        files.is_restriction_of(earlier_files)
+        or (
+            files.snapshot_key == earlier_files.snapshot_key
+            and files.window_keys.items() <= earlier_files.window_keys.items()
+        )
     )
 
 
@@ -122,8 +125,9 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
         return
     previous_key = (record.key or record.previous_key) if record and record.time else ""
     draft.update_snapshot(model_name, snapshot.name, time=snapshot.time, key="", previous_key=previous_key)
-    if previous_key:
-        draft.update_snapshot(model_name, snapshot.name, sampling=None)
+    if record and previous_key:
+        site_keys = record.site_keys if record.key else record.previous_site_keys
+        draft.update_snapshot(model_name, snapshot.name, sampling=None, site_keys={}, previous_site_keys=site_keys)
     for other in draft.state.list_publishing(model_name):
         is_replaced = other.request.snapshot.name == snapshot.name and snapshot.is_newer_than(other.request.snapshot)
         if is_replaced and not other.is_runnable:

@@ -173,6 +173,8 @@ def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
     if not previous.is_finished or previous.cancelled_revision > previous.request_revision:
         return False
     files = previous.attempt.files
+    if isinstance(listing, FileSet) and files and listing.is_restriction_of(files):
+        listing = files
     has_other_files = isinstance(listing, FileSet) and (files is None or files.snapshot_key != listing.snapshot_key)
     return has_other_files or previous.attempt.interruption is Interruption.PAUSED
 

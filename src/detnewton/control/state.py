@@ -77,6 +77,16 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     window_keys: dict[str, str] = {}
     """The key of each complete older snapshot, including those that a verdict skips."""
     skipped_snapshots: dict[str, str] = {}
+    suspended_sites: tuple[str, ...] = ()
+    """The listing has omitted their files."""
+    site_keys: dict[str, str] = {}
+    """Identifies each site's files of the newest snapshot. Empty unless files belong to sites."""
+
+    def is_restriction_of(self, other: "FileSet") -> bool:
+        """Return whether the newest snapshot is that of `other`, without the files of further suspended sites."""
+        remaining_keys = {site: key for site, key in other.site_keys.items() if site not in self.suspended_sites}
+        is_restricted = set(self.suspended_sites) > set(other.suspended_sites)
+        return is_restricted and bool(self.site_keys) and self.site_keys == remaining_keys
 
     def has_same_keys(self, other: "FileSet | None") -> bool:
         return other is not None and (self.snapshot_key, self.window_keys) == (other.snapshot_key, other.window_keys)
@@ -180,6 +190,9 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """The `FileSet.snapshot_key` that was last scheduled or published."""
     previous_key: str = ""
     """If the name has recurred: the `key` of its previous time."""
+    site_keys: dict[str, str] = {}
+    previous_site_keys: dict[str, str] = {}
+    """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
     sampling: Sampling | None = None
     verdict: Verdict | None = None
 
@@ -256,6 +269,10 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """That of the last restore or deletion of a model, which have discarded the evidence against older writes."""
     preloaded_snapshot: str | None = None
     preload_revision: int = 0
+    suspended_sites: tuple[str, ...] = ()
+    """Sorted."""
+    site_revisions: dict[str, int] = {}
+    """At which each site was last suspended or resumed."""
     models: dict[str, ModelRecord] = {}
     deleted_labels: dict[str, str] = {}
     """By deleted model. The files still have these columns, and another model must not learn from them."""

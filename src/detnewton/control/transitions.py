@@ -4,7 +4,17 @@ from collections.abc import Callable
 from typing import Any
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.control import attempts, commands, lifecycle, publication, registrations, requests, schedule, workers
+from detnewton.control import (
+    attempts,
+    commands,
+    lifecycle,
+    publication,
+    registrations,
+    requests,
+    schedule,
+    sites,
+    workers,
+)
 from detnewton.control.commands import AttemptCommand, ClientCommand, Command
 from detnewton.control.draft import StateDraft
 from detnewton.control.outcomes import expire_retrains
@@ -31,6 +41,7 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
     commands.PreloadSnapshot: schedule.preload_snapshot,
     commands.UpdateWorkers: workers.update_workers,
     commands.ForgetWorkers: workers.forget_workers,
+    commands.SetSiteSuspension: sites.set_site_suspension,
     commands.RegisterShards: registrations.register_shards,
     commands.DeleteModel: lifecycle.delete_model,
     commands.RestoreCluster: lifecycle.restore_cluster,

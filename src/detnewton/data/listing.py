@@ -52,10 +52,20 @@ class DataLocation:
     """A partition key: a site reads only the files whose path has the component `KEY=SITE`."""
     markers: frozenset[str] = frozenset()
     """The names of files in a snapshot's top directory that are no data, whatever they contain."""
+    suspended_sites: tuple[str, ...] = ()
+    """A listing omits their files. `site_roots` must lack them."""
 
     @property
     def is_local(self) -> bool:
         return not any("://" in root for root in (self.root or "", *self.site_roots.values()))
+
+    def list_roots(self) -> list[str]:
+        return list(filter(None, [self.root, *self.site_roots.values()]))
+
+    def is_suspended(self, path: str) -> bool:
+        """Return whether `path`, a file's or a shard's with a trailing slash, states a site that is suspended."""
+        has_site = self.suspended_sites and (self.site_roots or self.find_site_directory(path))
+        return bool(has_site) and self.find_site(path) in self.suspended_sites
 
     def get_snapshot_uris(self, snapshot: str, site: str | None = None) -> dict[str, str]:
         """Return the snapshot's directories for `site`, or for all sites, by the prefix of their entries."""
@@ -109,7 +119,7 @@ def list_snapshot_files(
                 if (path := file.path[directory_length:]) in location.markers:
                     continue
                 file_site = location.find_site(path := prefix + path)
-                if site is None or file_site in (site, EVERY_SITE):
+                if (site is None or file_site in (site, EVERY_SITE)) and file_site not in location.suspended_sites:
                     size, time_ns = file.size, file.change_time_ns
                     files[
                         FileEntry(0, prefix + name, path, size, file.is_splittable, file.version, file_site, time_ns)

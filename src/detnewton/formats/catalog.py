@@ -59,3 +59,5 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The newest snapshot's other columns, as `fold_column_name` names them. None if `feature_names` is."""
     row_group_byte_count: int = 0
     """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
+    site_readers: dict[str, tuple[str, ...]] = {}
+    """`snapshots.site_readers`"""

@@ -168,3 +168,5 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """The snapshot's position in its series, if the name does not state it."""
     implied_columns: tuple[str, ...] = ()
     """Those of `settings.reserved_columns` that other models imply."""
+    suspended_sites: tuple[str, ...] = ()
+    """Their files are in no snapshot of the window."""

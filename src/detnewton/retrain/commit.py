@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
@@ -104,7 +105,7 @@ class ClosedRound:
             worker_count=self.worker_count,
         )
         if published is None:
-            model = self._build_model(update, version)
+            model = replace(self._build_model(update, version), suspended_sites=list(spec.suspended_sites) or UNSET)
             checkpoint, outcome = self._decide_outcome(update, checkpoint)
         else:
             model, outcome = replace(published, version=version), None

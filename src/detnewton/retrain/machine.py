@@ -306,7 +306,9 @@ class RetrainMachine:
         if old_table and not all(map(keeps_authorities, table.tables, old_table.tables)):
             self._parent = self._round = None  # The features, the encoding and the gate's sums may be a stale copy's.
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
-        scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
+        scheduler = Scheduler(
+            table, workers, clock, self._copies.compute_expected_digest, self._start.window.site_readers
+        )
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
         members.profiles = self._assessment = None

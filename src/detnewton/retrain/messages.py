@@ -186,7 +186,8 @@ class ListingRequest(msgspec.Struct, frozen=True, tag=True):
     site: str | None
     """With `snapshots.site_roots`, the site whose root is listed."""
     markers: frozenset[str]
-    """`DataLocation.markers`"""
+    suspended_sites: tuple[str, ...]
+    """`markers` and `suspended_sites` are those of the leader's `DataLocation`."""
 
 
 class ListingReport(msgspec.Struct, frozen=True, tag=True):

@@ -147,6 +147,7 @@ def _verify_coverage(record: RoundRecord, spec: RetrainSpec, table: SplitTable, 
     )
     missing_shards = list(table.group_by_name(table.is_active & ~is_included))
     is_declared = math.isclose(coverage.compute_share(is_included), record.model.coverage)
+    is_declared &= tuple(record.model.suspended_sites or ()) == spec.suspended_sites
     _require(is_declared and missing_shards == record.model.missing_shards, "P3: the model misstates what it includes")
 
 

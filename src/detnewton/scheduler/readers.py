@@ -1,7 +1,7 @@
 """Which workers can read each split of a table, and which have failed to."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -42,7 +42,9 @@ class ReadFailures:
 class Readers:
     """A snapshot's volumes are built on demand, so one that is wholly cached costs nothing."""
 
-    def __init__(self, table: SplitTable, workers: dict[str, Worker]) -> None:
+    def __init__(
+        self, table: SplitTable, workers: dict[str, Worker], site_readers: Mapping[str, tuple[str, ...]] = {}
+    ) -> None:
         self.table = table
         self.failures: dict[int, ReadFailures] = {}
         self.partly_held_splits: set[int] = set()
@@ -50,6 +52,11 @@ class Readers:
         self.awaited_memory_limit = 0
         """That of a worker which is absent, and may return."""
         self._workers = workers
+        self._remote_sites = {
+            reader: [site for site, names in site_readers.items() if reader in names and site not in (reader, "")]
+            for reader in set().union(*site_readers.values())
+        }
+        """By a worker's site: the other sites whose files it may read."""
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""
         self._split_volumes: list[tuple[Volume, ...]] = [()] * len(table)
@@ -64,12 +71,15 @@ class Readers:
         return self._split_volumes[index]
 
     def list_worker_volumes(self, worker: Worker) -> list[Volume]:
-        """Return those of its volumes that have queued splits, newest first."""
-        found = []
+        """Return those of its volumes that have queued splits, newest first. Those of other sites come last."""
+        found, remote = list[Volume](), list[Volume]()
         for age, volumes in sorted(self._volumes.items()):
             keys = (worker.site, "") if worker.holdings[age].files is None else (worker,)
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
-        return found
+            if self._remote_sites and worker.holdings[age].files is None:
+                sites = self._remote_sites.get(worker.site, ())
+                remote += [volumes[site] for site in sites if site in volumes and volumes[site].queue]
+        return found + remote
 
     def list_unloaded_copies(self, worker: Worker) -> list[int]:
         """Return the splits of the newest snapshot on the worker's own disk that no worker has loaded yet."""
@@ -215,7 +225,8 @@ class Readers:
         if old := volumes.pop(worker, None):
             for index in old.list_splits():
                 self._split_volumes[index] = tuple(v for v in self._split_volumes[index] if v is not old)
-        for shared in (volumes[site] for site in {worker.site, ""} if site in volumes):
+        sites = {worker.site, "", *self._remote_sites.get(worker.site, ())}
+        for shared in (volumes[site] for site in sites if site in volumes):
             if (worker in shared.workers) != (holding.files is None):
                 (shared.workers.append if holding.files is None else shared.workers.remove)(worker)
         if holding.files is None:

@@ -6,7 +6,7 @@ See journal/scheduler.md.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from statistics import median_low
 
 import numpy as np
@@ -45,12 +45,13 @@ class Scheduler:
         workers: dict[str, Worker],
         clock: RequestClock,
         compute_expected_digest: Callable[[Worker, int, Split], int],
+        site_readers: Mapping[str, tuple[str, ...]] = {},
     ) -> None:
         """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
         self._compute_expected_digest = compute_expected_digest
         self.table = table
         self.workers = workers
-        self.readers = Readers(table, workers)
+        self.readers = Readers(table, workers, site_readers)
         self.clock = clock
         self.is_uncovered = np.zeros(len(table), bool)
         """By split: it is included, and in no accepted part of the open request."""

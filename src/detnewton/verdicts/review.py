@@ -34,6 +34,7 @@ class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     baseline: Baseline = Baseline()
     """That of the model in service."""
     configured_sites: list[str] = []
+    suspended_sites: tuple[str, ...] = ()
     failed_check: FailedCheck | None = None
     """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
     is_independent: bool = False
@@ -153,7 +154,7 @@ def start_review(
     baseline = context.baseline
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, input_change = Baseline(), None
-    removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
+    removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
 

@@ -68,6 +68,14 @@ def _add_pool_options(parser: argparse.ArgumentParser) -> None:
         "--site-partition", metavar="KEY", help="with --data: a site reads only the files below a directory KEY=SITE"
     )
     group.add_argument(
+        "--site-readers",
+        type=_parse_site_readers,
+        action="append",
+        default=[],
+        metavar="SITE=OTHER[,OTHER]",
+        help="the other sites that may read a site's files, for example when it is lost; repeat it for each site",
+    )
+    group.add_argument(
         "--site", action="append", default=[], help="a site that neither --relay nor --site-data names; repeatable"
     )
 
@@ -96,6 +104,13 @@ def _split_site(text: str, value_description: str) -> tuple[str, str]:
 def _parse_relay(text: str) -> tuple[str, Address]:
     site, address = _split_site(text, "HOST[:PORT]")
     return site, parse_address(address, RELAY_PORT)
+
+
+def _parse_site_readers(text: str) -> tuple[str, tuple[str, ...]]:
+    site, _, readers = text.partition("=")
+    if not (site and all(names := tuple(readers.split(",")))):
+        raise argparse.ArgumentTypeError(f"expected SITE=OTHER[,OTHER], got {text!r}")
+    return site, names
 
 
 def _parse_site_root(text: str) -> tuple[str, str]:
@@ -167,6 +182,11 @@ def _build_config(arguments: argparse.Namespace) -> DeploymentConfig:
     _check_distinct_ports(arguments)
     if len(site_roots := dict(arguments.site_data)) < len(arguments.site_data):
         raise InputError("--site-data names a site more than once")
+    if len(site_readers := dict(arguments.site_readers)) < len(arguments.site_readers):
+        raise InputError("--site-readers names a site more than once")
+    partitioned_sites = [*arguments.site, *(site for site, _ in arguments.relay)] if arguments.site_partition else []
+    if unknown_sites := set(site_readers).union(*site_readers.values()).difference(site_roots or partitioned_sites):
+        raise InputError(f"--site-readers: {sorted(unknown_sites)} are no sites of --site-data or --site-partition")
     return DeploymentConfig(
         coordinators=coordinators,
         security=SecurityConfig(directory=CREDENTIAL_DIRECTORY_NAME),
@@ -179,6 +199,7 @@ def _build_config(arguments: argparse.Namespace) -> DeploymentConfig:
             root=arguments.data and _resolve_root(arguments.data),
             site_roots=site_roots,
             site_partition=arguments.site_partition,
+            site_readers=site_readers,
             shards=_find_shards(arguments),
             max_shard_rows=arguments.max_shard_rows,
             max_shard_weight=arguments.max_shard_weight,

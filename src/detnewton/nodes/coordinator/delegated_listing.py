@@ -76,8 +76,9 @@ class ListingDelegator:
 
         try:
             for site in sites:
-                for worker, names in self._distribute_snapshots(reversed(catalogs), site).items():
-                    self._hub.send_listing_request(ListingRequest(worker, check_id, names, site, location.markers))
+                for worker, names in self._distribute_snapshots(reversed(catalogs), site, location).items():
+                    request = ListingRequest(worker, check_id, names, site, location.markers, location.suspended_sites)
+                    self._hub.send_listing_request(request)
                     pending.awaited_count += len(names)
             if pending.awaited_count:
                 await wait_for_event(pending.is_complete, min(_SECONDS_PER_FILE * file_count, _MAX_WAIT_SECONDS))
@@ -85,9 +86,15 @@ class ListingDelegator:
         finally:
             del self._pending[check_id]
 
-    def _distribute_snapshots(self, names: Iterable[str], site: str | None) -> dict[str, list[str]]:
+    def _distribute_snapshots(
+        self, names: Iterable[str], site: str | None, location: DataLocation
+    ) -> dict[str, list[str]]:
         """Return the snapshots by worker. The choice is random, so that a faulty worker does not delay every check."""
-        identities = (worker.identity for worker in self._hub.get_workers())
+        identities = (
+            worker.identity
+            for worker in self._hub.get_workers()
+            if worker.identity.site not in location.suspended_sites
+        )
         workers = [identity.name for identity in identities if identity.shard is None and site in (None, identity.site)]
         random.shuffle(workers)
         snapshots = defaultdict(list)

@@ -67,6 +67,8 @@ class MachineDriver:
         self._timing = timing
         self._count_rejection = count_rejection
         self._events: list[Event] = []
+        self._suspended_sites: tuple[str, ...] = ()
+        """Their workers take no part."""
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
@@ -89,7 +91,8 @@ class MachineDriver:
                     f"worker {identity.name!r} had (site, shard, is_designated)={old_fields}, "
                     f"and has reconnected with {new_fields}"
                 )
-            members.connect_worker(identity, now)
+            if identity.site not in self._suspended_sites:
+                members.connect_worker(identity, now)
 
         self.add_event(add_member)
 
@@ -121,8 +124,10 @@ class MachineDriver:
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
+        self._suspended_sites = start.spec.suspended_sites
         for worker in self._hub.get_workers():
-            machine.members.connect_worker(worker.identity, time.monotonic())
+            if worker.identity.site not in self._suspended_sites:
+                machine.members.connect_worker(worker.identity, time.monotonic())
         self.machine = machine
         self._hub.set_assignment(machine.assignment)
         await run_until_first_exit(

@@ -186,6 +186,7 @@ class FileWatcher:
             feature_names=names or None,
             unselected_names=unselected_names if names else None,
             row_group_byte_count=byte_count,
+            site_readers=self._term.config.snapshots.site_readers,
         )
 
 

@@ -1,11 +1,14 @@
-"""Resigning in favour of a replica that reaches more workers.
+"""Resigning in favour of a replica that reaches more of the data roots or of the workers. See journal/lost-site.md.
 
-A leader that is cut off from workers, but not from its peers, would otherwise keep its lease, and delay the retrain or
+A leader that is cut off from those, but not from its peers, would otherwise keep its lease, and delay the retrain or
 omit their rows.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple
+
+import msgspec
 
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.leader import Leader
@@ -19,33 +22,80 @@ PREVENTIVE_PROBE_COUNT = 30
 """While no rows are missing. By then, the peers' connections to a worker that has failed have timed out too."""
 
 
-async def resign_when_isolated(
-    leader: Leader, election: Election, fetch_best_peer: Callable[[], Awaitable[tuple[int, str]]]
-) -> None:
-    """Runs until it is cancelled. `fetch_best_peer` returns a worker count and a replica's name.
+class Reachability(msgspec.Struct, frozen=True):
+    """What a replica could train on if it led."""
 
-    The replica that reaches the most workers never resigns. If it does not take over, the terms grow longer.
-    """
+    workers: frozenset[int]
+    """`Leader.list_reachable_workers`"""
+    roots: list[bool | None] = []
+    """`RootProbe.probe_roots`, if the roots were probed."""
+
+
+ReachabilityFetcher = Callable[[bool], Awaitable[Mapping[str, Reachability]]]
+"""Returns that of this replica and of each ready peer, by name. Its argument says whether to probe the roots."""
+
+
+class _Successor(NamedTuple):
+    name: str
+    cause: str
+    is_urgent: bool = True
+
+
+async def resign_when_isolated(
+    name: str, leader: Leader, election: Election, fetch_reachability: ReachabilityFetcher
+) -> None:
+    """Runs until it is cancelled. `name` is this replica's. While a handover does not help, the terms grow longer."""
     probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
     while True:
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-        peer_count, peer_name = await fetch_best_peer() if leader.term is not None else (0, "")
-        own_count = leader.count_reachable_workers()
-        probe_count = probe_count + 1 if peer_count > own_count else 0
-        stable_count = 0 if probe_count else stable_count + 1
-        if stable_count > required_count + PREVENTIVE_PROBE_COUNT:
+        successor = None
+        if term := leader.term:
+            replicas = await fetch_reachability(
+                probe_count > 0 or term.lister.is_failing or bool(term.searching_models)
+            )
+            successor = _find_successor(name, leader, term, replicas)
+        probe_count = probe_count + 1 if successor else 0
+        stable_count = 0 if successor else stable_count + 1
+        # Each of the other replicas may lead for as long before this one's next term.
+        if stable_count > leader.peer_count * required_count + PREVENTIVE_PROBE_COUNT:
             required_count = REQUIRED_PROBE_COUNT
-        if probe_count < required_count or (term := leader.term) is None:
-            continue
-        if probe_count >= PREVENTIVE_PROBE_COUNT or _is_delayed(leader) or _has_partial_model(term):
-            election.successor = peer_name
-            term.end(f"this replica reaches {own_count} workers, and {peer_name} reaches {peer_count}")
+        if (
+            term
+            and successor
+            and probe_count >= max(required_count, 0 if successor.is_urgent else PREVENTIVE_PROBE_COUNT)
+        ):
+            election.successor = successor.name
+            term.end(successor.cause)
             probe_count, required_count = 0, 2 * required_count
 
 
-def _is_delayed(leader: Leader) -> bool:
-    state = leader.get_live_state(includes_workers=False)
-    return state is not None and state.progress is not None and state.progress.state is RetrainState.DELAYED
+def _find_successor(
+    own_name: str, leader: Leader, term: LeaderTerm, replicas: Mapping[str, Reachability]
+) -> _Successor | None:
+    own = replicas[own_name]
+    # In this cyclic order, consecutive handovers skip no candidate.
+    names = sorted(replicas.keys() - {own_name}, key=lambda name: (name < own_name, name))
+    for name in names:
+        if (root_count := replicas[name].roots.count(True)) > len(own.roots) - own.roots.count(False):
+            return _Successor(name, f"this replica lists {own.roots.count(True)} data roots, and {name} {root_count}")
+    peers = {
+        name: replicas[name].workers for name in names if replicas[name].roots.count(True) >= own.roots.count(True)
+    }
+    live = leader.get_live_state(includes_workers=False)
+    progress, retrain = (live.progress, term.state.retrains.get(live.retrain_id or "")) if live else (None, None)
+    is_delayed = progress is not None and progress.state is RetrainState.DELAYED
+    if is_delayed and progress and retrain and progress.coverage < retrain.request.settings.minimum_coverage:
+        # Only a leader learns a worker's rows. A replica with enough of them has a worker that this one lacks.
+        candidates = (name for name, workers in peers.items() if workers - own.workers)
+        cause = f"this replica reaches {progress.coverage:.1%} of the rows, and not every worker of "
+        return next((_Successor(name, cause + name) for name in candidates), None)
+    # An advancing retrain may depend on a worker that the peer lacks.
+    peers = {name: workers for name, workers in peers.items() if workers > own.workers or is_delayed or not retrain}
+    name = max(peers, key=lambda name: len(peers[name]), default="")
+    if not name or len(peers[name]) <= len(own.workers):
+        return None
+    cause = f"this replica reaches {len(own.workers)} workers, and {name} reaches {len(peers[name])}"
+    return _Successor(name, cause, is_delayed or _has_partial_model(term))
 
 
 def _has_partial_model(term: LeaderTerm) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from operator import attrgetter
@@ -20,6 +21,7 @@ from detnewton.control.errors import LowerCoverageError
 from detnewton.control.planning import Observations, list_partial_retrains
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
+from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
@@ -90,6 +92,7 @@ class Leader:
         metrics: CoordinatorMetrics,
     ) -> None:
         self.hub = Hub(verifier, self)
+        self.peer_count = len(config.coordinators) - 1
         self.term: LeaderTerm | None = None
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
@@ -145,11 +148,12 @@ class Leader:
         """Return why this replica resigned or delayed a round, if that was recent and it has saved none since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
-    def count_reachable_workers(self) -> int:
-        """A shard's workers count as one, since a standby adds no data, unless each site has its own files."""
+    def list_reachable_workers(self) -> frozenset[int]:
+        """Return a hash for each. A shard's workers share one, unless each site has its own files."""
         has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
         identities = (worker.identity for worker in self.hub.get_workers())
-        return len({(item.site if has_site_files else "", item.shard) if item.shard else item for item in identities})
+        keys = ((item.site if has_site_files else "", item.shard) if item.shard else item for item in identities)
+        return frozenset(zlib.crc32(encode_value(key)) for key in keys)
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""

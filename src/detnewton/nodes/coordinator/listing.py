@@ -1,6 +1,7 @@
 """Lists the window of a request without blocking the event loop, and identifies its files."""
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Iterable, Mapping
@@ -9,11 +10,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
-from detnewton.config.coordinator import SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig, reserve_columns
 from detnewton.control.snapshots import find_verdict
 from detnewton.control.state import Attempt, ClusterState, FileSet, ModelRecord, Retrain, TrainingRequest
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import DataLocation
 from detnewton.data.stores import resolve_uri
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
@@ -51,7 +52,8 @@ def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
     settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
     ages = select_snapshot_ages(listing.ages, settings.half_life)
     implied = sorted(set(settings.reserved_columns or ()).difference(retrain.request.settings.reserved_columns or ()))
-    return replace(build_spec(retrain.request), settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
+    spec = replace(build_spec(retrain.request), suspended_sites=listing.spec.suspended_sites)
+    return replace(spec, settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
 
 
 def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {}) -> FileSet:
@@ -61,6 +63,7 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
     catalogs = {age: catalog for age, catalog in catalogs.items() if catalog.snapshot not in verdicts}
     contents = [(catalog.digest, sorted(catalog.change_digests.items())) for catalog in catalogs.values()]
     causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
+    site_digests = newest.catalog.site_digests
     return FileSet(
         snapshot_key=compute_snapshot_key(newest.catalog, settings),
         digest=compute_digest(encode_value((contents, select_snapshot_ages(list(catalogs), settings.half_life))))[:32],
@@ -71,6 +74,8 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
             if snapshot is not newest
         },
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
+        suspended_sites=listing.spec.suspended_sites,
+        site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
     )
 
 
@@ -80,12 +85,18 @@ class WindowLister:
     def __init__(self, config: DeploymentConfig, log: VersionLog, delegator: ListingDelegator) -> None:
         self.durations = ListingDurations()
         self._config = config
+        self._pending_count, self._failure_time = 0, -math.inf
         self._log = log
         self._delegator = delegator
         self._catalogs = CatalogCache()
-        self._restored: dict[tuple[str, str, str | None], dict[str, RestoredSnapshot]] = {}
-        """By model, marker and weight column. Each is emptied when a retrain has taken its tables."""
+        self._restored: dict[tuple[str, str, str | None, tuple[str, ...]], dict[str, RestoredSnapshot]] = {}
+        """By model, marker, weight column and suspended sites. Each is emptied when a retrain takes its tables."""
         self._last_listing: tuple[TrainingRequest, Mapping[str, Verdict], WindowListing] | None = None
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether a listing has not returned yet, or one has failed recently."""
+        return self._pending_count > 0 or time.monotonic() < self._failure_time + SLOW_LISTING_SECONDS
 
     def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
         if self._last_listing is None or self._last_listing[:2] != (retrain.request, retrain.attempt.verdicts):
@@ -132,7 +143,7 @@ class WindowLister:
         marker: str,
         trusts_cache: bool,
     ) -> WindowListing:
-        config, spec = self._config.snapshots, build_spec(request)
+        config, spec = self._config.snapshots, replace(build_spec(request), suspended_sites=state.suspended_sites)
         model = ModelRecord() if config.independent_windows else state.get_model(request.model)
         overrides = (item.schedule.override for item in state.models.values())
         markers = self._config.list_markers() | {override.marker for override in overrides if override}
@@ -140,11 +151,13 @@ class WindowLister:
         cached = self._catalogs.get_snapshots(spec, marker)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing
+        has_failed = True
+        self._pending_count += 1
         try:
             async with asyncio.timeout(timeout_seconds):
                 if spec.settings.window > 1 and config.has_root and not config.trust_listing:
-                    cached = await self._restore_snapshots(request, marker, markers) | cached
-                location = create_location(config, (markers | {marker}) - {""})
+                    cached = await self._restore_snapshots(request, marker, markers, spec.suspended_sites) | cached
+                location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
                 checked = [] if trusts_cache else [cached[name] for name in older_names if name in cached]
                 try:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
@@ -154,30 +167,37 @@ class WindowLister:
                             self.durations.measure_listing, spec, trusts_cache, list_files
                         )
                 except IncompleteSnapshotError as error:
-                    if path := await run_in_daemon_thread(_find_absent_root, config):
+                    if path := await run_in_daemon_thread(_find_absent_root, location):
                         raise type(error)(f"the data root {path} does not exist on the leading replica") from error
                     raise
         except TimeoutError:
             raise DataUnavailableError(f"its listing has not returned within {timeout_seconds:.0f} s") from None
+        else:
+            has_failed = False
+        finally:
+            self._pending_count -= 1
+            self._failure_time = time.monotonic() if has_failed else self._failure_time
         self._catalogs.add_listing(listing, marker)
         return listing
 
     async def _restore_snapshots(
-        self, request: TrainingRequest, marker: str, markers: frozenset[str]
+        self, request: TrainingRequest, marker: str, markers: frozenset[str], suspended_sites: tuple[str, ...]
     ) -> dict[str, Snapshot]:
-        if (key := (request.model, marker, request.settings.weight)) not in self._restored:
+        if (key := (request.model, marker, request.settings.weight, suspended_sites)) not in self._restored:
             restored, name = dict[str, RestoredSnapshot](), request.snapshot.name
             if stored := await read_stored_round(self._log, request):
                 settings, pattern = request.settings.get_data_settings(), request.pattern or derive_pattern(name) or ""
-                inspector = SnapshotInspector(self._config.snapshots, settings, marker, {}, (), markers, pattern)
+                inspector = SnapshotInspector(
+                    self._config.snapshots, settings, marker, {}, (), markers, pattern, suspended_sites
+                )
                 restored = await run_in_daemon_thread(restore_snapshots, stored, inspector, name)
             self._restored.setdefault(key, restored)
         return {name: item.snapshot for name, item in self._restored[key].items()}
 
 
-def _find_absent_root(config: SnapshotSettings) -> str | None:
+def _find_absent_root(location: DataLocation) -> str | None:
     """Return the path of a local root that is not a directory."""
-    for store, path in map(resolve_uri, filter(None, [config.root, *config.site_roots.values()])):
+    for store, path in map(resolve_uri, location.list_roots()):
         if store.is_local and not os.path.isdir(path):
             return path
     return None

@@ -216,7 +216,11 @@ def _check_published_model(model: ModelStatus) -> Iterator[Problem]:
 
 def _check_sites(status: ClusterStatus) -> Iterator[Problem]:
     workers = [*status.workers, *status.disconnected_workers]
-    for site in status.sites:
+    for name in status.suspended_sites:
+        action = Action("Once its workers and files are back:", _join_command("site", "resume", name))
+        message = f"Site {name} is suspended, so no model is trained on its rows."
+        yield Problem(severity=Severity.WARNING, message=message, actions=[action])
+    for site in (site for site in status.sites if site.site not in status.suspended_sites):
         responsive_count, expected_count = (
             site.worker_count - site.unresponsive_worker_count,
             site.expected_worker_count,

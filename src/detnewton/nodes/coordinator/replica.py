@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import aiohttp
@@ -14,8 +14,10 @@ from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
-from detnewton.nodes.coordinator.handover import resign_when_isolated
+from detnewton.nodes.coordinator.handover import Reachability, resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
+from detnewton.nodes.coordinator.root_probe import RootProbe
+from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.entry import Channel
@@ -26,7 +28,7 @@ from detnewton.storage.consensus.service import Consensus
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
-WORKER_COUNT_PATH = "/peer/v1/coordinator/worker-count"
+REACHABILITY_PATH = "/peer/v1/coordinator/reachability"
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 CONFIRMATION_RETRY_SECONDS = 0.1
 UNANSWERED_SECONDS = 5.0
@@ -48,6 +50,7 @@ class Replica:
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
+    _root_probe: RootProbe = field(default_factory=RootProbe)
 
     async def run(self) -> None:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
@@ -57,7 +60,8 @@ class Replica:
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(self._campaign(log))
-            tasks.create_task(resign_when_isolated(self.leader, self.consensus.election, self._fetch_best_peer))
+            name, election = self.identity.name, self.consensus.election
+            tasks.create_task(resign_when_isolated(name, self.leader, election, self._fetch_reachability))
 
     async def _campaign(self, log: VersionLog) -> None:
         """After a restore, the first confirmation stores the head, and no leader or request may precede it."""
@@ -155,11 +159,20 @@ class Replica:
         body = await self._fetch_from_peer(leader.name, LIVE_STATE_PATH + ("?workers=1" if includes_workers else ""))
         return None if body is None else msgspec.json.decode(body, type=LiveState)
 
-    async def _fetch_best_peer(self) -> tuple[int, str]:
-        """Return the highest worker count of a peer, and that peer's name."""
-        names = list(self.consensus.peer_urls)
-        bodies = await asyncio.gather(*(self._fetch_from_peer(name, WORKER_COUNT_PATH) for name in names))
-        return max(((int(body), name) for body, name in zip(bodies, names, strict=True) if body), default=(0, ""))
+    async def measure_reachability(self, probes_roots: bool) -> Reachability:
+        if not probes_roots:
+            return Reachability(self.leader.list_reachable_workers())
+        location = create_location(self.config.snapshots, suspended_sites=self.get_state().suspended_sites)
+        results = await self._root_probe.probe_roots(location.list_roots())
+        return Reachability(self.leader.list_reachable_workers(), results)
+
+    async def _fetch_reachability(self, probes_roots: bool) -> dict[str, Reachability]:
+        if not (names := list(self.consensus.peer_urls)):
+            return {self.identity.name: Reachability(frozenset())}
+        requests = (self._fetch_from_peer(name, REACHABILITY_PATH + "?roots=1" * probes_roots) for name in names)
+        own, bodies = await asyncio.gather(self.measure_reachability(probes_roots), asyncio.gather(*requests))
+        pairs = ((name, body) for name, body in zip(names, bodies, strict=True) if body)
+        return {self.identity.name: own} | {name: msgspec.json.decode(body, type=Reachability) for name, body in pairs}
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
         try:

@@ -182,7 +182,7 @@ class RetrainRunner:
                 registrations=find_registrations(term.state, request.snapshot),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
-                review_context=context,
+                review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),
                 initial_model=initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
                 **msgspec.structs.asdict(resume),

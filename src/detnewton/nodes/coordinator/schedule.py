@@ -11,7 +11,7 @@ from detnewton.control import schedule
 from detnewton.control.commands import PreloadSnapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
-from detnewton.data.listing import has_marker
+from detnewton.data.listing import DataLocation, has_marker
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
@@ -44,13 +44,16 @@ async def run_schedules(term: LeaderTerm, problems: dict[str, str]) -> None:
 class ScheduleRunner:
     def __init__(self, term: LeaderTerm, model_name: str, problems: dict[str, str]) -> None:
         self._term = term
-        self._location = create_location(term.config.snapshots)
         self._model_name = model_name
         self._problems = problems
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
         self._discovery: Discovery | None = None
         self._search_time = -math.inf
+
+    @property
+    def _location(self) -> DataLocation:
+        return create_location(self._term.config.snapshots, suspended_sites=self._term.state.suspended_sites)
 
     async def run(self) -> None:
         """Runs until it is cancelled."""
@@ -60,6 +63,7 @@ class ScheduleRunner:
             settings = schedule.get_settings(term.state, term.config, self._model_name)
             if not settings.enabled:
                 self._problems.pop(self._model_name, None)
+                term.searching_models.discard(self._model_name)
                 self._discovery = None
                 await changed.wait()
                 continue
@@ -113,7 +117,9 @@ class ScheduleRunner:
             newest = find_newest_snapshot(self._location, settings.marker, other, None) if other else None
             return Discovery(newest[0], other, now) if other and newest else None
 
-        found = await self._search_timeout.run_call(search_root, settings.interval_seconds)
+        self._term.searching_models.add(self._model_name)
+        if found := await self._search_timeout.run_call(search_root, settings.interval_seconds):
+            self._term.searching_models.discard(self._model_name)
         if not (found and self._discovery and found[:2] == self._discovery[:2]):
             self._discovery = found
 

@@ -75,8 +75,11 @@ def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
     return digest.hexdigest()[:32]
 
 
-def create_location(config: SnapshotSettings, markers: frozenset[str] = frozenset()) -> DataLocation:
-    return DataLocation(config.root, config.site_roots, config.site_partition, markers)
+def create_location(
+    config: SnapshotSettings, markers: frozenset[str] = frozenset(), suspended_sites: tuple[str, ...] = ()
+) -> DataLocation:
+    site_roots = {site: root for site, root in config.site_roots.items() if site not in suspended_sites}
+    return DataLocation(config.root, site_roots, config.site_partition, markers, suspended_sites)
 
 
 class SnapshotInspector:
@@ -91,13 +94,16 @@ class SnapshotInspector:
         cached_names: Iterable[str],
         other_markers: frozenset[str] = frozenset(),
         pattern: str = "",
+        suspended_sites: tuple[str, ...] = (),
     ) -> None:
         """A snapshot must have the file `marker`, unless that is empty.
 
         A `known` snapshot is not built again if it is unchanged. Those in `cached_names` are not listed either.
         """
-        self.location = create_location(config, (other_markers | {marker}) - {""})
-        self._config = config
+        self.location = create_location(config, (other_markers | {marker}) - {""}, suspended_sites)
+        self._config = replace(
+            config, shards=tuple(name for name in config.shards if not self.location.is_suspended(f"{name}/"))
+        )
         self._settings = settings
         self._marker = marker
         self._listings = {name: known[name].files for name in cached_names}
@@ -302,6 +308,17 @@ class SnapshotInspector:
         prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
         return {prefix + path: fingerprint for path, fingerprint in entry.get_fingerprints().items()}
 
+    def _omit_suspended_files(self, shard: ShardExpectation) -> ShardExpectation | None:
+        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound."""
+        location, directory = self.location, f"{shard.shard}/"
+        if location.site_roots or location.find_site_directory(directory):
+            return None if location.is_suspended(directory) else shard
+        stated = shard.file_fingerprints or {}
+        remaining = {path: fingerprint for path, fingerprint in stated.items() if not location.is_suspended(path)}
+        if stated and len(remaining) in (0, len(stated)):
+            return shard if remaining else None
+        return replace(shard, is_upper_bound=True, fingerprint="", file_fingerprints=remaining or None)
+
     def _build_expectations(
         self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
     ) -> list[ShardExpectation]:
@@ -323,6 +340,8 @@ class SnapshotInspector:
             for entry in manifest
             if entry.shard in shard_files or not self._is_marker_entry(entry)
         }
+        if self.location.suspended_sites:
+            shards = {name: rest for name, shard in shards.items() if (rest := self._omit_suspended_files(shard))}
         shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
         for shard, entries in shard_files.items():
             if shard not in shards:

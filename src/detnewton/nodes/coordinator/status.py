@@ -240,6 +240,7 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         workers=[worker for worker in view.workers if worker.state is not ConnectionState.DISCONNECTED],
         disconnected_workers=[worker for worker in view.workers if worker.state is ConnectionState.DISCONNECTED],
         sites=_summarize_sites(replica.config, view.workers),
+        suspended_sites=list(control.suspended_sites) if control else [],
         latest_version=max((state.get_newest_version() for state in stored.head.models.values()), default=None)
         if stored.head
         else None,

@@ -75,6 +75,8 @@ class LeaderTerm:
         """Of the attempts that have yielded, by retrain id and attempt number."""
         self.requested_ids: set[str] = set()
         """The running retrains that a client has requested since their files were last checked."""
+        self.searching_models: set[str] = set()
+        """Those whose schedule has found no snapshot in its latest search of the root, or has not finished it."""
         self._fence = leadership.fence
         self._metrics = metrics
         self._lock = asyncio.Lock()

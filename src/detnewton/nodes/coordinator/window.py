@@ -71,7 +71,14 @@ def list_window(
     cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
     inspector = SnapshotInspector(
-        config, spec.settings.get_data_settings(), marker, cached_snapshots, cached_names, other_markers, pattern
+        config,
+        spec.settings.get_data_settings(),
+        marker,
+        cached_snapshots,
+        cached_names,
+        other_markers,
+        pattern,
+        spec.suspended_sites,
     )
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
@@ -182,7 +189,8 @@ class CatalogCache:
             name: snapshot
             for other_marker, listing in self._listings.values()
             if (other_marker or SUCCESS_MARKER) == (marker or SUCCESS_MARKER)
-            and listing.spec.settings.weight == spec.settings.weight
+            and (listing.spec.settings.weight, listing.spec.suspended_sites)
+            == (spec.settings.weight, spec.suspended_sites)
             for name, snapshot in listing.reusable_snapshots.items()
             if snapshot.is_marked or not marker
         }

@@ -62,7 +62,7 @@ class Relay:
             on_listing_request=lambda request: self.hub.send_listing_request(request),
         )
         self._replica_count = replica_count
-        self._is_leader_unreachable = False
+        self._is_leader_unreachable = self._is_leader_stalled = False
         self._unavailable_since = math.inf
         self._workers: dict[str, _RelayedWorker] = {}
         self._reports: list[WorkerMessage] = []
@@ -85,6 +85,12 @@ class Relay:
     def set_leader_unreachable(self, is_unreachable: bool) -> None:
         self._is_leader_unreachable = is_unreachable
         self._release_workers_if_unavailable()
+
+    def set_leader_stalled(self, is_stalled: bool) -> None:
+        """The workers keep their connections, and use them again once the leader has echoed a probe."""
+        self._is_leader_stalled = is_stalled
+        if is_stalled:
+            self.hub.announce_upstream_stall()
 
     def _release_workers_if_unavailable(self) -> None:
         """Workers that return for lack of another path stay: the followers count them, so the leader hands over."""
@@ -155,7 +161,7 @@ class Relay:
     def send_path_message(self, message: PathMessage) -> bool:
         if link := self.uplink.active_link:
             link.channel.send(encode_value(message), message)
-        return link is not None
+        return link is not None or self._is_leader_stalled
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         self._workers[worker.identity.name] = _RelayedWorker(worker.identity.site)

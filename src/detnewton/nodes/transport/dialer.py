@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
+from functools import partial
 
 import aiohttp
 
@@ -63,7 +64,7 @@ class Dialer:
         )
 
     async def connect_relays(self, relay_urls: Sequence[str], fallback_urls: Sequence[str]) -> None:
-        """Stay connected to the first relay and to one other, and to `fallback_urls` while fewer than two are open."""
+        """Stay connected to the first relay and another, and to `fallback_urls` unless both are open and one works."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._maintain_link(relay_urls[:1], RELAY_HEARTBEAT, "", 0))
             if len(relay_urls) > 1 or not fallback_urls:
@@ -79,7 +80,12 @@ class Dialer:
 
     def _needs_fallback(self) -> bool:
         links, active = self._uplink.links, self._uplink.active_link
-        return sum(link.rank < _FALLBACK_RANK for link in links) < 2 or bool(active and active.rank == _FALLBACK_RANK)
+        has_standby = sum(link.rank < _FALLBACK_RANK for link in links) >= 2 and not self._has_only_stalled_relays()
+        return not has_standby or bool(active and active.rank == _FALLBACK_RANK)
+
+    def _has_only_stalled_relays(self) -> bool:
+        links = [link for link in self._uplink.links if link.rank < _FALLBACK_RANK]
+        return bool(links) and all(link.is_suspected for link in links)
 
     async def _wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():
@@ -95,11 +101,18 @@ class Dialer:
                 is_last_resort = not group and rank < _FALLBACK_RANK and self._has_no_path()
                 if channel := await self._open_channel(url, heartbeat, rank > 0, is_last_resort):
                     link = Link(url, channel, group, rank, is_subscribed=rank == 0)
+                    if heartbeat is RELAY_HEARTBEAT:
+                        channel.on_liveness = partial(self._suspect_silent_link, link)
                     async with AsyncExitStack() as stack:
                         if is_last_resort:
                             await stack.enter_async_context(run_in_background(self._close_when_replaced(link)))
                         await self._serve_link(link, backoff)
             await asyncio.sleep(backoff.draw_delay())
+
+    def _suspect_silent_link(self, link: Link) -> None:
+        """A worker that has no request sends nothing, so no missing receipt shows it that its relay is frozen."""
+        if link.channel.has_missed_heartbeat:
+            self._uplink.suspect_links([link])
 
     def _has_no_path(self) -> bool:
         return not self._uplink.links and time.monotonic() > self._last_link_time + LAST_RESORT_DELAY_SECONDS
@@ -118,6 +131,8 @@ class Dialer:
 
         if group:  # A replica that has not accepted the first connection may be overloaded.
             await self._wait_until(lambda: group in self._uplink.get_urls())
+        elif self._has_only_stalled_relays():
+            return
         await asyncio.sleep(rank * _STANDBY_DELAY_SECONDS * random.uniform(1, 2))
         if self._uplink.worker_name:
             spread_seconds = random.uniform(0, _STANDBY_SPREAD_SECONDS * self._peer_worker_count)

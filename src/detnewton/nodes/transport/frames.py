@@ -94,6 +94,10 @@ class PathStalled(msgspec.Struct, frozen=True, tag=True):
     """Empty if it is addressed to a relay."""
 
 
+class UpstreamStalled(msgspec.Struct, frozen=True, tag=True):
+    """From a relay to its workers: all of its connections to the leader have stalled."""
+
+
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
     """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
 
@@ -155,6 +159,7 @@ DownstreamMessage = (
     | ListingRequest
     | WorkerReplaced
     | EpochStarted
+    | UpstreamStalled
     | PathMessage
 )
 

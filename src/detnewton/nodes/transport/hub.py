@@ -29,6 +29,7 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UpstreamMessage,
+    UpstreamStalled,
     WorkerJoined,
     WorkerLeft,
     WorkerLiveness,
@@ -255,6 +256,10 @@ class Hub:
     def send_listing_request(self, request: ListingRequest) -> None:
         """Deliver `request` once, like an acknowledgement."""
         self._registry.send_reply(request)
+
+    def announce_upstream_stall(self) -> None:
+        for connection in self._registry.connections:
+            connection.channel.send(encode_value(UpstreamStalled()), UpstreamStalled)
 
     def forward_path_message(self, message: PathMessage) -> None:
         """On a relay: deliver the leader's `message` to the worker that it names."""

@@ -27,6 +27,7 @@ from detnewton.nodes.transport.frames import (
     RequestCleared,
     Subscribe,
     Unsubscribe,
+    UpstreamStalled,
     WorkerReplaced,
     needs_reference,
 )
@@ -171,11 +172,11 @@ class Uplink:
 
     def add_link(self, link: Link) -> None:
         self.links.append(link)
-        link.channel.on_stall = lambda: self._suspect_links([link])
+        link.channel.on_stall = lambda: self.suspect_links([link])
         link.channel.get_suspicion_factor = lambda: self._suspicion_factor
         self._listener.handle_link_opened(link)
         # A working path is left only for one that has answered a probe.
-        self._suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
+        self.suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
 
     def remove_link(self, link: Link) -> None:
         self.links.remove(link)
@@ -198,6 +199,8 @@ class Uplink:
                     link.epoch = message.epoch
                 case PathStalled() | PathProbe():
                     self._handle_path_message(link, message)
+                case UpstreamStalled():
+                    self.suspect_links([link])
                 case WorkerReplaced():
                     self._on_replacement(link, message)
                 case ReferenceBlob():
@@ -237,14 +240,14 @@ class Uplink:
                 self._on_path_message(message)
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
-                self._suspect_links([other for other in self.links if _is_preferred(other, link)])
+                self.suspect_links([other for other in self.links if _is_preferred(other, link)])
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
             active and _is_preferred(link, active) and link.assignment != active.assignment
         ):
             self._restore_link(link)
 
-    def _suspect_links(self, links: list[Link]) -> None:
+    def suspect_links(self, links: list[Link]) -> None:
         for link in links:
             link.is_suspected = True
         self._schedule_probes()

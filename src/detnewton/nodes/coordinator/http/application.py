@@ -14,7 +14,7 @@ from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http import models, monitoring, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
-from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, WORKER_COUNT_PATH, Replica
+from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.dashboard.routes import get_dashboard_routes
 from detnewton.openapi import build_openapi_document
@@ -63,6 +63,8 @@ _WRITE_HANDLERS: Iterable[WriteHandler] = (
     retrains.reset_schedule,
     retrains.preload_snapshot,
     monitoring.forget_workers,
+    monitoring.suspend_site,
+    monitoring.resume_site,
 )
 _HANDLERS: dict[str, ReadHandler] = {handler.__name__: handler for handler in _READ_HANDLERS} | {
     handler.__name__: partial(run_on_leader, handler=handler) for handler in _WRITE_HANDLERS
@@ -76,7 +78,7 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
     application.add_routes(web.route(r.method, r.path, _bind_route(replica, credentials, r)) for r in ROUTES)
     application.router.add_get(LIVE_STATE_PATH, _bind_peer_route(replica, monitoring.get_live_state))
     application.router.add_get(HEALTH_PATH, _bind_peer_route(replica, monitoring.get_liveness))
-    application.router.add_get(WORKER_COUNT_PATH, _bind_peer_route(replica, monitoring.get_worker_count))
+    application.router.add_get(REACHABILITY_PATH, _bind_peer_route(replica, monitoring.get_reachability))
     application.add_routes([*replica.consensus.routes, *replica.history.get_routes(), *get_dashboard_routes()])
     replica.leader.hub.add_routes(application)
     return application

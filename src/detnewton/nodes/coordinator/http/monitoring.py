@@ -6,8 +6,9 @@ from collections import Counter
 
 from aiohttp import web
 
-from detnewton.api import ErrorCode, WorkerList
+from detnewton.api import ErrorCode, SuspendedSites, WorkerList
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
 from detnewton.formats.reports import RetrainState
@@ -35,6 +36,19 @@ async def forget_workers(call: Call, term: LeaderTerm) -> web.Response:
     assert workers is not None
     forgotten = await workers.forget_workers(call.body, call.query.revision)
     return create_json_response(WorkerList(forgotten))
+
+
+async def suspend_site(call: Call, term: LeaderTerm) -> web.Response:
+    return await _set_site_suspension(call, term, is_suspended=True)
+
+
+async def resume_site(call: Call, term: LeaderTerm) -> web.Response:
+    return await _set_site_suspension(call, term, is_suspended=False)
+
+
+async def _set_site_suspension(call: Call, term: LeaderTerm, is_suspended: bool) -> web.Response:
+    state = await term.execute_command(SetSiteSuspension(call.body.site, is_suspended, revision=call.query.revision))
+    return create_json_response(SuspendedSites(list(state.suspended_sites)))
 
 
 async def get_liveness(call: Call) -> web.Response:
@@ -111,7 +125,7 @@ async def get_metrics(call: Call) -> web.Response:
     return web.Response(body=replica.metrics.render_text(state), headers={"Content-Type": METRICS_CONTENT_TYPE})
 
 
-async def get_worker_count(call: Call) -> web.Response:
-    """Answer with the number of workers that this replica could train on if it led: 0 unless it is ready."""
-    replica = call.replica
-    return create_json_response(replica.leader.count_reachable_workers() if replica.get_health().is_ready else 0)
+async def get_reachability(call: Call) -> web.Response:
+    if not (health := call.replica.get_health()).is_ready:
+        raise ApiError(ErrorCode.UNAVAILABLE, health.reason)
+    return create_json_response(await call.replica.measure_reachability("roots" in call.request.query))
