@@ -50,7 +50,7 @@ async def cluster(tmp_path, monkeypatch):
 
     monkeypatch.setattr(snapshots, "list_snapshot_files", record_listing)
     monkeypatch.setattr(planning._TableBuilder, "build_table", record_plan)
-    for name, value in {"MIN_DELEGATED_FILE_COUNT": 1, "_SECONDS_PER_FILE": 60, "_MAX_WAIT_SECONDS": 60}.items():
+    for name, value in {"MIN_DELEGATED_FILE_COUNT": 1, "_SLACK_SECONDS": 60}.items():
         monkeypatch.setattr(delegated_listing, name, value)
     config_path = tmp_path / "deployment/deployment.toml"
     with contextlib.ExitStack() as stack:
@@ -67,12 +67,13 @@ async def cluster(tmp_path, monkeypatch):
             task.cancel()
 
 
-async def publish_window(cluster, hour, expected_hours):
+async def publish_window(cluster, hour, expected_hours, after_submission=lambda: None):
     """Check that the model is the optimum of the present files of `expected_hours`."""
     cluster.listed_names.clear()
     cluster.planned_names.clear()
     leader = cluster.leader
     retrain_id = await submit_snapshot(leader.term, None, f"hour-{hour}", window=3, gate=False, warm_start=False)
+    after_submission()
     await wait_until_async(lambda: leader.term and leader.term.saved_state.retrains[retrain_id].is_finished)
     assert leader.term.state.retrains[retrain_id].attempt.state is RetrainState.PUBLISHED
     model = (await leader.term.log.read_channel(Channel.PUBLISHED)).decode_model()
@@ -86,19 +87,19 @@ async def start_next_term(leader):
     await wait_until_async(lambda: leader.term not in (term, None))
 
 
-async def test_leader_lists_only_the_older_snapshot_that_a_worker_found_changed(cluster):
+async def test_leader_lists_again_only_the_snapshots_that_a_worker_found_changed(cluster):
     await publish_window(cluster, 2, [2, 1, 0])
-    assert cluster.listed_names.count("hour-1") == cluster.listed_names.count("hour-0") == 1
+    assert cluster.listed_names == ["hour-2", "hour-1", "hour-0"]
     write_file(cluster.root, 2, 0, row_count=2000)
     await publish_window(cluster, 3, [3, 2, 1])
     assert set(cluster.listed_names) == {"hour-3", "hour-2"}
     write_file(cluster.root, 4, 0)
     (cluster.root / "hour-3/_SUCCESS").unlink()
-    await publish_window(cluster, 4, [4, 2, 1])
+    await publish_window(cluster, 4, [4, 2, 1], after_submission=lambda: write_file(cluster.root, 4, 1))
 
 
 async def test_leader_lists_the_window_itself_if_no_worker_answers(cluster, monkeypatch):
-    monkeypatch.setattr(delegated_listing, "_MAX_WAIT_SECONDS", 0.01)
+    monkeypatch.setattr(delegated_listing, "_SLACK_SECONDS", 0.01)
     monkeypatch.setattr(cluster.leader.hub, "send_listing_request", lambda request: None)
     await publish_window(cluster, 2, [2, 1, 0])
     write_file(cluster.root, 2, 0, row_count=2000)

@@ -67,6 +67,7 @@ def describe_replacement(status: RetrainStatus) -> str:
 
 def describe_model(model: Model) -> str:
     missing = f", missing shards: {', '.join(model.missing_shards)}" if model.missing_shards else ""
+    missing += f", suspended sites: {', '.join(model.suspended_sites)}" if model.suspended_sites else ""
     return (
         f"version {model.version}: {len(model.feature_names)} features, "
         f"{'converged' if model.converged else 'not converged'} after {model.round_count} rounds "

@@ -1,4 +1,4 @@
-"""Lets the workers list a large window's older snapshots in parallel. See journal/leader-cost.md.
+"""Lets the workers list a large window again, in parallel. See journal/leader-cost.md.
 
 A worker's listing can only show that a snapshot is unchanged. The leader lists every other snapshot itself.
 """
@@ -21,9 +21,9 @@ from detnewton.retrain.messages import ListingReport, ListingRequest
 
 MIN_DELEGATED_FILE_COUNT = 10_000
 """The leader lists fewer files within a wide-area round trip."""
-_SECONDS_PER_FILE = 1e-5
-_MAX_WAIT_SECONDS = 2.0
-"""The leader waits for the reports no longer than its own listing would take. Later reports still shorten that."""
+_SECONDS_PER_FILE = 4e-5
+_SLACK_SECONDS = 0.5
+"""The leader waits for twice the listing time of the largest snapshot. Later reports still shorten its own listing."""
 
 
 @dataclass
@@ -55,8 +55,8 @@ class ListingDelegator:
         self, location: DataLocation, snapshots: list[Snapshot]
     ) -> AsyncIterator[Callable[[Catalog], bool]]:
         """Yield a thread-safe predicate: whether listings that began after this call have found a catalog's files."""
-        file_count = sum(len(snapshot.files.entries) for snapshot in snapshots)
-        if file_count < MIN_DELEGATED_FILE_COUNT:
+        file_counts = [len(snapshot.files.entries) for snapshot in snapshots]
+        if sum(file_counts) < MIN_DELEGATED_FILE_COUNT:
             yield lambda catalog: False
             return
         catalogs = {item.catalog.snapshot: item.catalog for item in snapshots if item.files.entries}
@@ -81,7 +81,7 @@ class ListingDelegator:
                     self._hub.send_listing_request(request)
                     pending.awaited_count += len(names)
             if pending.awaited_count:
-                await wait_for_event(pending.is_complete, min(_SECONDS_PER_FILE * file_count, _MAX_WAIT_SECONDS))
+                await wait_for_event(pending.is_complete, _SLACK_SECONDS + _SECONDS_PER_FILE * max(file_counts))
             yield is_unchanged
         finally:
             del self._pending[check_id]

@@ -118,11 +118,11 @@ class WindowLister:
         The verdicts of `attempt` apply while its newest snapshot is unchanged.
         """
         verdicts = attempt.verdicts if attempt else {}
-        older_names = attempt.files.window_keys if attempt and attempt.files else {}
+        known_names = [request.snapshot.name, *attempt.files.window_keys] if attempt and attempt.files else []
         errors = []
         for marker in request.markers:
             try:
-                listing = await self._list_window(state, request, verdicts, older_names, marker, trusts_cache)
+                listing = await self._list_window(state, request, verdicts, known_names, marker, trusts_cache)
                 break
             except IncompleteSnapshotError as error:
                 errors.append(error)
@@ -139,7 +139,7 @@ class WindowLister:
         state: ClusterState,
         request: TrainingRequest,
         verdicts: Mapping[str, Verdict],
-        older_names: Iterable[str],
+        known_names: Iterable[str],
         marker: str,
         trusts_cache: bool,
     ) -> WindowListing:
@@ -158,7 +158,7 @@ class WindowLister:
                 if spec.settings.window > 1 and config.has_root and not config.trust_listing:
                     cached = await self._restore_snapshots(request, marker, markers, spec.suspended_sites) | cached
                 location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
-                checked = [] if trusts_cache else [cached[name] for name in older_names if name in cached]
+                checked = [] if trusts_cache else [cached[name] for name in known_names if name in cached]
                 try:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
                         arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files

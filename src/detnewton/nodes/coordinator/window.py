@@ -82,8 +82,15 @@ def list_window(
     )
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
+
+    def is_unchanged(name: str) -> bool:
+        cached = cached_snapshots.get(name)
+        return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
+
     if config.trust_listing:
         newest = inspector.list_snapshot(spec.snapshot)
+    elif not spec.manifest and is_unchanged(spec.snapshot):
+        newest = cached_snapshots[spec.snapshot]
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     # The absence of a marker means nothing if the writer does not write any.
@@ -94,11 +101,8 @@ def list_window(
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            cached = cached_snapshots.get(name)
-            if cached and (
-                name in cached_names or (has_same_files(cached.catalog) and inspector.has_same_metadata(cached))
-            ):
-                snapshot = cached
+            if name in cached_names or is_unchanged(name):
+                snapshot = cached_snapshots[name]
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
             else:
