@@ -242,6 +242,7 @@ class Scheduler:
         for worker in self.workers.values() if workers else ():
             site_loads[worker.site].append(worker.load)
         min_loads = {site: _MIN_STEP_SHARE * median_low(loads) for site, loads in site_loads.items()}
+        shares = self._queue.estimate_shares(workers)
         for worker in workers:
             worker.allocation_number += 1
         return [
@@ -252,6 +253,7 @@ class Scheduler:
                 request_digest=request_digest,
                 tasks=self._build_tasks(worker),
                 needs_step=worker.shard is not None or worker.load >= min_loads[worker.site],
+                expected_byte_count=round(worker.load + shares[worker]),
             )
             for worker in workers
         ]

@@ -4,6 +4,7 @@ import heapq
 import math
 from collections import deque
 from collections.abc import Collection, Iterable
+from functools import cache
 from itertools import islice
 from statistics import median
 
@@ -73,6 +74,22 @@ class WorkQueue:
         if due := [index for index, time in self._retry_times.items() if time <= now]:
             self._retry_times = {index: time for index, time in self._retry_times.items() if time > now}
             self.add_splits(due)
+
+    def estimate_shares(self, workers: Iterable[Worker]) -> dict[Worker, float]:
+        """Return the queued bytes that each of `workers` gets if all threads read equally fast."""
+
+        @cache
+        def compute_thread_share(volume: Volume) -> float:
+            byte_count = self._readers.table.byte_counts[volume.indices[self.is_queued[volume.indices]]].sum()
+            copies = self._readers.get_volumes(next(reversed(volume.queue)))
+            thread_count = sum(w.thread_count for copy in copies for w in copy.workers if w.is_responsive)
+            return float(byte_count) / max(thread_count, 1)
+
+        shares = dict.fromkeys(workers, 0.0)
+        for worker in (worker for worker in shares if self.length and worker.is_responsive):
+            volumes = self._readers.list_worker_volumes(worker)
+            shares[worker] = worker.thread_count * sum(map(compute_thread_share, volumes))
+        return shares
 
     def deal_splits(self, outstanding: dict[Worker, float], limit: float) -> dict[int, Worker]:
         """Remove and return splits, until each worker has `limit` bytes outstanding for each thread."""
