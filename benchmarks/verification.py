@@ -1,6 +1,7 @@
 """An independent float64 check of a model on data that is too large to concatenate. It shares no product code."""
 
 import numpy as np
+import pyarrow.parquet as pq
 from scipy.special import expit
 
 _BLOCK_ROW_COUNT = 8192
@@ -20,6 +21,16 @@ def sum_derivatives(features, labels, point):
         design *= np.sqrt(probabilities * (1 - probabilities))[:, None]
         hessian += design.T @ design
     return len(labels), loss, gradient, hessian
+
+
+def sum_file_derivatives(path, feature_names, point):
+    """Return `sum_derivatives` of a Parquet file, which is read in batches."""
+    totals = [0, 0.0, 0.0, 0.0]
+    for batch in pq.ParquetFile(path).iter_batches(_BLOCK_ROW_COUNT, use_threads=False):
+        features = np.array([batch.column(name).to_numpy() for name in feature_names]).T
+        sums = sum_derivatives(features, batch["label"].to_numpy(), point)
+        totals = [total + value for total, value in zip(totals, sums, strict=True)]
+    return totals
 
 
 def estimate_gap(point, l2, shard_sums):

@@ -1,9 +1,11 @@
 """Sum the float64 loss and gradient of a series' published models over one machine's files, into its sums.log.
 
-Each file is summed by exactly one of the machines that hold it. None of the product's numerics is used.
+Each file is summed by exactly one of the machines that hold it. None of the product's numerics is used. The Hessian
+is summed once, at the newest model and over its hour. Models whose snapshots have been replaced are skipped.
 """
 
 import argparse
+import base64
 import os
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +17,7 @@ from scipy.special import expit
 from threadpoolctl import threadpool_limits
 
 from benchmarks.deployment.plan import append_event, create_client, get_shard_name, load_plan, parse_snapshot_name
+from benchmarks.verification import sum_file_derivatives
 
 BATCH_ROW_COUNT = 8192
 
@@ -54,6 +57,18 @@ def sum_series(plan, host, name, models):
     return sums
 
 
+def sum_hessian(plan, host, model):
+    """Return the row count and the upper triangle of the Hessian sum. It is logged in float32, as base64."""
+    name, hour = parse_snapshot_name(model.snapshot)
+    hour, point = plan.series[name].get_generated_hour(hour), np.append(model.coefficients, model.intercept)
+    files = (file for file in plan.list_files(name, hour) if file.hosts[0] == host)
+    paths, row_count, hessian = [plan.get_generated_path(host, name, hour, f.shard_index) for f in files], 0, 0.0
+    with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        for sums in executor.map(lambda path: sum_file_derivatives(path, model.feature_names, point), paths):
+            row_count, hessian = row_count + sums[0], hessian + sums[-1]
+    return row_count, base64.b64encode(hessian[np.triu_indices(len(point))].astype("<f4")).decode()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -67,8 +82,13 @@ def main():
     # An hour has a second model if its first one was partial.
     overviews = client.list_versions(limit=2 * plan.series[name].hours, published_only=True)
     models = [client.get_model(overview.version) for overview in overviews]
-    for model, sums in zip(models, sum_series(plan, host, name, models), strict=True):
-        append_event(plan.get_log_directory(host) / "sums.log", "sums", version=model.version, sums=sums.tolist())
+    models = [model for model in models if (plan.get_directory(host, "snapshots") / model.snapshot).exists()]
+    log_path, versions = plan.get_log_directory(host) / "sums.log", [model.version for model in models]
+    for version, sums in zip(versions, sum_series(plan, host, name, models), strict=True):
+        append_event(log_path, "sums", version=version, sums=sums.tolist())
+    row_count, triangle = sum_hessian(plan, host, models[np.argmax(versions)])
+    append_event(log_path, "hessian", versions=versions, row_count=row_count, triangle=triangle)
+    print(f"summed versions {versions}")
 
 
 if __name__ == "__main__":

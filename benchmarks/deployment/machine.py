@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from benchmarks.deployment.plan import CONFIG_NAME, append_event, create_client, load_plan
-from benchmarks.deployment.snapshots import link_snapshots, remove_series, write_files, write_manifests
+from benchmarks.deployment.snapshots import evict_file, link_snapshots, remove_series, write_files, write_manifests
 from detnewton.config.deployment import load_config
 
 ROLES = ("replica", "relay", "workers", "faults")
@@ -28,20 +28,31 @@ class LocalMachine:
         nodes = (machine.replica, machine.relay, machine.worker_count, True)
         self.roles = [role for role, node in zip(ROLES, nodes, strict=True) if node]
 
-    def generate_data(self, name):
+    def generate_data(self, name, hour):
         """Write a series' manifests, or this machine's copies of its files."""
-        started_at = time.monotonic()
-        if self._machine.worker_count:
-            write_files(self._plan, self._host, name)
-        self.link_data(name)
-        self.log_event("generated", series=name, seconds=round(time.monotonic() - started_at, 1))
+        started_at, hour_count = time.monotonic(), self._plan.series[name].generated_hours
+        if (hour is None) != bool(hour_count):
+            sys.exit(
+                f"--hour is required if and only if generated_hours=0, and {name} has generated_hours={hour_count}"
+            )
+        hours = range(hour_count) or [hour]
+        byte_count = write_files(self._plan, self._host, name, hours) if self._machine.worker_count else 0
+        self.link_data(name, hour)
+        seconds = round(time.monotonic() - started_at, 1)
+        self.log_event("generated", series=name, hour=hour, byte_count=byte_count, seconds=seconds)
 
-    def link_data(self, name):
+    def link_data(self, name, hour=None):
         """Add the snapshots of cases that were appended to the plan."""
+        hours = range(self._plan.series[name].hours) if hour is None else [hour]
         if self._machine.replica:
-            write_manifests(self._plan, name)
+            write_manifests(self._plan, name, hours)
         if self._machine.worker_count:
-            link_snapshots(self._plan, self._host, name)
+            link_snapshots(self._plan, self._host, name, hours)
+
+    def evict_data(self):
+        """Remove this machine's files from the page cache."""
+        for path in self._plan.get_directory(self._host, "generated").rglob("*.parquet"):
+            evict_file(path)
 
     def remove_data(self, name):
         """Delete this machine's files of a series."""
@@ -110,7 +121,10 @@ def main():
         action.set_defaults(method=method)
         return action
 
-    add_action("generate", LocalMachine.generate_data).add_argument("name", metavar="SERIES")
+    generate_action = add_action("generate", LocalMachine.generate_data)
+    generate_action.add_argument("name", metavar="SERIES")
+    generate_action.add_argument("--hour", type=int, help="of a series with generated_hours=0")
+    add_action("evict", LocalMachine.evict_data)
     add_action("link", LocalMachine.link_data).add_argument("name", metavar="SERIES")
     add_action("remove", LocalMachine.remove_data).add_argument("name", metavar="SERIES")
     add_action("start", LocalMachine.start_nodes).add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)

@@ -4,7 +4,7 @@ import contextlib
 import json
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -32,11 +32,15 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
     """For each worker machine, in a whole window."""
     files: int = 25
     """For each worker machine in one hour, without the second copies."""
+    copies: Literal[1, 2] = 2
     window: int = 1
     cases: list[str] = []
     """The label of each retrain. Its words, joined by "+", may name faults."""
     generated_hours: int = 3
-    """The hours alternate between this many distinct ones, through hard links: 0, 1, 2, 1, 0, 1, ..."""
+    """The hours alternate between this many distinct ones, through hard links: 0, 1, 2, 1, 0, 1, ...
+
+    With 0, every hour is distinct, and is generated in place of the previous one.
+    """
     unusual_share: float = 0.0
     """Of the worker machines: their rows come from a further region, with its own features and click rate."""
     sizes: ShardSizes = ShardSizes.EVEN
@@ -46,6 +50,8 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
         return self.window - 1 + len(self.cases)
 
     def get_generated_hour(self, hour):
+        if not self.generated_hours:
+            return hour
         period = max(1, 2 * (self.generated_hours - 1))
         return min(hour % period, period - hour % period)
 
@@ -54,8 +60,8 @@ class PlannedFile(NamedTuple):
     shard_index: int
     """Its index in the series' `SyntheticSpec`."""
     site: str
-    hosts: tuple[str, str]
-    """The machine that checks it, then the machine with its second copy."""
+    hosts: tuple[str, ...]
+    """The machine that checks it, then the machine with its second copy, if it has one."""
 
 
 class Plan(msgspec.Struct):
@@ -111,7 +117,8 @@ class Plan(msgspec.Struct):
                 region = region_count - 1 if host in unusual_hosts else site_index
                 for number in range(generated_hour * file_count, (generated_hour + 1) * file_count):
                     peer = hosts[(host_index + 1 + number * stride % peer_count) % len(hosts)]
-                    files.append(PlannedFile(len(files) * region_count + region, site, (host, peer)))
+                    holders = (host, peer)[: self.series[name].copies]
+                    files.append(PlannedFile(len(files) * region_count + region, site, holders))
         return files
 
     def list_window_hours(self, snapshot):

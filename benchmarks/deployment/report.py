@@ -85,6 +85,18 @@ def print_workers(result, timelines):
     )
 
 
+def print_reads(result, events):
+    """Compare the bytes from the disks, from the assignment to the end of the renewal, with the hour's bytes."""
+    name, hour = parse_snapshot_name(snapshot := result["status"]["snapshot"])
+    file_bytes = {e["host"]: e["byte_count"] for e in events["generated"] if (e["series"], e["hour"]) == (name, hour)}
+    disk_bytes = defaultdict(list)
+    for event in (e for kind in ("assignment", "answer", "release") for e in events[kind] if e["snapshot"] == snapshot):
+        disk_bytes[event["host"], event["pid"]].append(event["disk_bytes"])
+    if byte_count := sum(file_bytes.values()):
+        read_count = sum(max(counts) - min(counts) for counts in disk_bytes.values()) / byte_count
+        print(f"  {read_count:.3f} reads of {byte_count / 1e9:.2f} GB from the disks, renewal included")
+
+
 def print_rounds(result, timelines, events):
     status, saved = result["status"], {event["version"]: event for event in events["round saved"]}
     for overview, summary in zip(status["rounds"], result["summaries"], strict=True):
@@ -122,6 +134,7 @@ def print_retrain(result, gap, events):
             print(f"  {event['signal']} to {event['role']} on {event['host']} at {seconds:.2f} s")
     timelines = build_timelines(result, events)
     print_workers(result, timelines)
+    print_reads(result, events)
     print_rounds(result, timelines, events)
 
 
@@ -150,7 +163,7 @@ def main():
     arguments = parser.parse_args()
     plan, events = load_plan(arguments.directory), read_events(arguments.log_directory)
     threadpool_limits(1)  # On a loaded machine, BLAS threads that spin make the check many times slower.
-    checker, rows, failure_count = GapChecker(plan, events["sums"]), defaultdict(list), 0
+    checker, rows, failure_count = GapChecker(plan, events["sums"], events["hessian"]), defaultdict(list), 0
     for result in sorted(events["retrains"], key=lambda result: result["started_at"])[-arguments.last :]:
         status, model = result["status"], result["model"]
         gap = checker.compute_gap(model) if model else None

@@ -23,35 +23,29 @@ def evict_other_hours(plan, host, snapshot):
             evict_file(path)
 
 
-def write_files(plan, host, name):
-    """Generate the files that `host` holds, and evict them from the page cache."""
+def write_files(plan, host, name, generated_hours):
+    """Replace the files that `host` holds, and evict them from the page cache. Return their bytes."""
     from detnewton.data.synthetic.files import write_shard
-
-    series = plan.series[name]
-    files = [
-        [file for file in plan.list_files(name, generated_hour) if host in file.hosts]
-        for generated_hour in range(series.generated_hours)
-    ]
 
     def write_file(generated_hour, file):
         output_directory = plan.get_generated_path(host, name, generated_hour, file.shard_index).parent
         output_directory.mkdir(parents=True, exist_ok=True)
-        evict_file(write_shard(plan.build_spec(name, generated_hour), file.shard_index, output_directory))
+        evict_file(path := write_shard(plan.build_spec(name, generated_hour), file.shard_index, output_directory))
+        return path.stat().st_size
 
     remove_series(plan, host, name)
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        for future in [executor.submit(write_file, hour, file) for hour, items in enumerate(files) for file in items]:
-            future.result()
+    files = [(hour, file) for hour in generated_hours for file in plan.list_files(name, hour) if host in file.hosts]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 1) as executor:
+        return sum(executor.map(write_file, *zip(*files, strict=True)))
 
 
-def link_snapshots(plan, host, name):
+def link_snapshots(plan, host, name, hours):
     """Create the snapshots that do not exist yet."""
-    series = plan.series[name]
-    files = [[file for file in plan.list_files(name, h) if host in file.hosts] for h in range(series.generated_hours)]
-    for hour in range(series.hours):
+    for hour in hours:
         if not (directory := plan.get_directory(host, "snapshots") / get_snapshot_name(name, hour)).exists():
             directory.mkdir(parents=True)
-            for file in files[generated_hour := series.get_generated_hour(hour)]:
+            generated_hour = plan.series[name].get_generated_hour(hour)
+            for file in (file for file in plan.list_files(name, generated_hour) if host in file.hosts):
                 path = directory / f"{get_shard_name(file.shard_index, hour)}.parquet"
                 path.hardlink_to(plan.get_generated_path(host, name, generated_hour, file.shard_index))
             (directory / SUCCESS_MARKER).touch()
@@ -70,12 +64,12 @@ def count_file_rows(plan, name):
     return {file.shard_index: row_counts[file.shard_index] for file in plan.list_files(name, 0)}
 
 
-def write_manifests(plan, name):
+def write_manifests(plan, name, hours):
     from detnewton.data.manifest import write_manifest
     from detnewton.formats.settings import DataSettings, ManifestEntry
 
     row_counts = count_file_rows(plan, name)
-    for hour in range(plan.series[name].hours):
+    for hour in hours:
         entries = [
             ManifestEntry(shard=get_shard_name(index, hour), row_count=row_count, weight_sum=float(row_count))
             for index, row_count in row_counts.items()
