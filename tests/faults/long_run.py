@@ -13,7 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness.schedule import add_backups, draw_episodes, prolong_faults
+from tests.faults.harness.schedule import add_backups, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 
@@ -39,7 +39,7 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
         if part_index % 2:
             # Like shards give more determinantal rounds and renewals.
             trial.cluster.snapshots.write_contents(region_count=1)
-        await trial.run_episodes(episodes)
+        await trial.run_episodes(add_terminations(episodes))
 
     result = run_trial(directory, run_episodes, **options)
     if not result.findings.violations:

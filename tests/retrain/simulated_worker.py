@@ -72,7 +72,7 @@ class SimulatedWorker:
         self.identity = WorkerIdentity(spec.name, spec.site, spec.shard)
         self.session = None
         self.load_count = 0
-        self._cluster = cluster
+        self._cluster, self._has_notice = cluster, False
         self._memory = SessionMemory(itertools.count(first_part_number))
         self._capacity = min(spec.memory_limit / MEMORY_PER_FILE_BYTE, 1e18)
         self._cache = {}
@@ -84,11 +84,22 @@ class SimulatedWorker:
     def stop(self):
         self.session, self._parts = None, {}
 
+    def has_session(self, assignment):
+        return self.session is not None and self.session.assignment == assignment
+
+    def handle_notice(self):
+        if self.session and not self._has_notice:
+            self._has_notice = True
+            self.session.handle_notice()
+            self._wake_at(self._cluster.now)
+
     def reset_timers(self):
         self._is_working, self._wake_time = False, math.inf
 
     def handle_message(self, message):
-        if isinstance(message, Assignment):
+        if self.has_session(message):
+            self.session.handle_new_path(self._cluster.now)
+        elif isinstance(message, Assignment):
             self._start_session(message)
         elif self.session is None:
             return

@@ -120,6 +120,14 @@ class Faults:
         """A worker that returns is a new process."""
         return True
 
+    def is_connected(self, worker, now):
+        """A disconnected worker keeps working, and its session continues when it returns."""
+        return True
+
+    def is_leaving(self, worker, now):
+        """It has received SIGTERM. `is_alive` ends its notice period."""
+        return False
+
     def is_reachable(self, worker, now):
         """An unreachable worker stays connected, and its messages in both directions are held until it returns."""
         return True
@@ -287,6 +295,7 @@ class Simulation:
 
         def deliver():
             if self.faults.is_leader_running(self.now):
+                self._checker.record_message(message)
                 self._machine.members.handle_message(decode_value(frame, WorkerMessage), self.now)
 
         for delay in get_delays(name, message.tag.round_number) if isinstance(message, Submission) else [0.0]:
@@ -375,18 +384,21 @@ class Simulation:
     def _update_connections(self):
         for spec in self._specs:
             is_alive, connection = self.faults.is_alive(spec.name, self.now), self._connections.get(spec.name)
-            if not is_alive:
-                if process := self._processes.pop(spec, None):
-                    process.stop()
+            if not is_alive and (process := self._processes.pop(spec, None)):
+                process.stop()
+            if not (is_alive and self.faults.is_connected(spec.name, self.now)):
                 if self._connections.pop(spec.name, None):
                     self._machine.members.disconnect_worker(spec.name)
             elif connection is not None:
+                if self.faults.is_leaving(spec.name, self.now):
+                    connection.process.handle_notice()
                 self._flush_connection(spec.name, connection)
             else:
                 process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(
                     spec, self, next(self._part_numbers)
                 )
-                process.stop()
+                if not process.has_session(self._machine.assignment):
+                    process.stop()
                 self._connections[spec.name] = _Connection(process)
                 self._machine.members.connect_worker(process.identity, self.now)
                 for message in filter(

@@ -1,6 +1,7 @@
 """A pool under faults, on the virtual clock: 24 workers in 3 sites, each with the times of 2.5M x 400."""
 
 import copy
+import itertools
 from dataclasses import replace
 from functools import cache, partial
 
@@ -120,8 +121,16 @@ def test_machines_of_varying_speed_read_nothing_twice_except_for_backups(run_war
     assert result.seconds <= 1.05 * without_backups.seconds
 
 
-@expect_exceeded_limit("backups read 3% to 7% of the data again")
-@pytest.mark.parametrize("seed", range(3))
+REPEATED_READS = expect_exceeded_limit("backups read over 1% of the data again, or splits move after round 1")
+
+
+@pytest.mark.parametrize(
+    ("has_slow_new_pages", "seed"),
+    [
+        pytest.param(*case, marks=() if case == (True, 0) else REPEATED_READS)
+        for case in itertools.product([False, True], range(3))
+    ],
+)
 def test_machines_of_varying_speed_load_each_split_about_once(run_warm, seed):
     assert_complete(result := run_warm(UnevenMachines(seed)))
     check_limit(sum(result.count_read_bytes().values()), 1.01 * 24 * FULL_SHARE_BYTES)

@@ -32,6 +32,8 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """For the rows in memory, such as "400MB". The default follows the memory of the machine, or of the cgroup."""
     direct_fallback: bool = True
     """Connect to the replicas while none of the site's relays is available."""
+    notice_seconds: Annotated[float, Meta(ge=0, le=86_400)] = 10.0
+    """After SIGTERM, a worker answers for at most this long. It exits sooner if the retrain ends."""
 
     def __post_init__(self) -> None:
         if self.memory_limit is not None:

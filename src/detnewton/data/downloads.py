@@ -29,7 +29,7 @@ _SMALL_GAP_BYTES = 2**16
 """Such a gap is always received, since that takes 2% of a request's latency."""
 _MAX_POOLED_BYTES = 2**23
 """Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
-_PROGRESS_BYTES = 2**23
+_PROGRESS_BYTES = 2**20
 _receivers = ThreadPoolExecutor(128, "download")
 
 

@@ -63,7 +63,7 @@ class Members:
         """It may be a new process, with other files and an empty cache."""
         new_worker = Worker(identity.name, identity.site, identity.shard, identity.is_designated)
         worker = self.workers.setdefault(identity.name, new_worker)
-        worker.is_connected, worker.inventory, worker.error = True, None, ""
+        worker.is_connected, worker.is_leaving, worker.inventory, worker.error = True, False, None, ""
         worker.connection_time = worker.progress_time = now
         worker.record_contact(now)
         worker.reset_progress()
@@ -150,6 +150,7 @@ class Members:
         return None
 
     def _handle_report(self, worker: Worker, report: WorkerProgress, now: float) -> None:
+        worker.is_leaving = report.is_leaving
         if worker.inventory is None and report.has_inventory:
             # The leader forgets an inventory at a disconnection, which the worker may not have noticed.
             self._reject_message(Rejection(reason=RejectionReason.NOT_ANNOUNCED, worker=worker.name))

@@ -92,6 +92,14 @@ class TaskRole(enum.IntEnum):
     BACKUP = 3
     DEFERRED = 4
     """A primary split that a faster worker can back up. The worker first answers for those that are PRIMARY."""
+    RECALLED = 5
+    """A primary split that has a successor. The worker releases it, unless it has begun to evaluate it."""
+    PRELOAD = 6
+    """Another worker's split, of which this one is the successor. It loads it after its own, and sends nothing."""
+
+    @property
+    def is_primary(self) -> bool:
+        return self not in (TaskRole.BACKUP, TaskRole.PRELOAD)
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -111,7 +119,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """A worker's tasks, in the order of loading. In a later request, the backups end and the others are PRIMARY."""
+    """A worker's tasks, in the order of loading. In a later request, backups end and primary splits are PRIMARY."""
 
     worker: str
     number: int
@@ -157,6 +165,12 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     capacity: int = 0
     failures: dict[int, SplitFailure] = {}
     """By split index. A failure ends its attempt."""
+    unread_byte_counts: dict[int, Annotated[int, msgspec.Meta(ge=0)]] = {}
+    """By primary split that it has not loaded yet, in the order of loading: the file bytes that remain."""
+    released_splits: list[int] = []
+    """The RECALLED splits that are in none of its parts."""
+    is_leaving: bool = False
+    """It has received SIGTERM, and answers only until its notice period ends."""
 
 
 def compute_split_key(snapshot: str, split: Split) -> int:

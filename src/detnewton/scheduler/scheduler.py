@@ -1,7 +1,7 @@
 """Gives every included split one primary, and backs up those whose primary is suspected.
 
-Within a request nothing is taken from a worker, unless it has failed to read it or the split is excluded.
-See journal/scheduler.md.
+Within a request a connected worker loses only a split that it has failed to read or has released, or that is excluded.
+See journal/scheduler.md and journal/elastic-pool.md.
 """
 
 import math
@@ -17,6 +17,7 @@ from detnewton.formats.splits import Split
 from detnewton.scheduler.messages import Allocation, Task, TaskRole, WorkerProgress
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.successors import SuccessorChoice, iterate_recallable_splits
 from detnewton.scheduler.suspicion import RequestClock
 from detnewton.scheduler.work_queue import WorkQueue
 from detnewton.scheduler.workers import Worker
@@ -27,6 +28,8 @@ PREFETCH_BYTES = 384 * 2**20
 _PREFETCH_WORKER_COUNT = 400
 """With more, the leader reacts later. A worker whose queue runs out sends a part, which delays the leader further."""
 _INITIAL_SHARE = 0.5
+_BALANCE_SECONDS_PER_WORKER = 2e-4
+"""Between two searches for splits to recall, for each worker that is loading. It bounds the leader's time on them."""
 _MIN_STEP_SHARE = 0.25
 """Of its site's median load. A worker with less is slow, and its Hessian would cost as much as anyone's."""
 _MAX_LOAD_RATIO = 1.5
@@ -60,11 +63,14 @@ class Scheduler:
         """By suspected worker, until the caller clears it: the first cause and time, and who took each split."""
         self._orphans: dict[int, tuple[Worker, MoveCause]] = {}
         """By queued split: the primary that was unusable when a request started, and why."""
+        self._lost_primaries: dict[int, Worker] = {}
+        """By split: the worker that was disconnected when it lost the split, and may return with its rows."""
         self._queue = WorkQueue(self.readers, workers)
         self._prefetch_bytes = PREFETCH_BYTES * max(1.0, len(workers) / _PREFETCH_WORKER_COUNT)
         self._deal_limit = self._prefetch_bytes
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
+        self._included_byte_count = 0.0
         self._primaries = np.full(len(table), None)
         self._backups: dict[int, dict[Worker, float]] = {}
         """Those in flight, with their start times."""
@@ -72,11 +78,13 @@ class Scheduler:
         """By split, until it is covered: the workers whose backup of it has stalled. It outlives the attempts."""
         self._first_failure_times: dict[int, float] = {}
         """By packed split."""
-        self._successors: dict[int, Worker] = {}
+        self._backup_holders: dict[int, Worker] = {}
         """By split: the first worker that delivered a backup of it and kept its rows."""
+        self._balance_time = -math.inf
         self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
             worker.primaries, worker.backups, worker.load = {}, {}, 0.0
+            worker.successors, worker.recalls, worker.preloads, worker.preload_byte_count = {}, {}, {}, 0.0
 
     def get_primary(self, index: int) -> Worker | None:
         primary: Worker | None = self._primaries[index]
@@ -114,6 +122,7 @@ class Scheduler:
             self._remove_primary(index)
             self._end_backups(index)
         is_added, self._is_included = is_included & ~self._is_included, is_included
+        self._included_byte_count = float(self.table.byte_counts[is_included].sum())
         self.is_uncovered = self.is_uncovered & is_included | is_added
         if is_added.any():
             is_added[self._restore_cached_splits(is_added, now)] = False
@@ -125,19 +134,34 @@ class Scheduler:
         for index in filter(self.is_uncovered.item, self.readers.list_revoked_splits(worker)):
             self._remove_primary(index)
             self._queue.add_splits([index])
+        for index in [index for index in worker.preloads if not self.readers.is_reader(worker, index)]:
+            self._end_handover(index)
         cached = self._find_cached_splits(worker).tolist() if worker.cached_keys and worker.is_usable else []
         self._add_primaries(worker, indices := list(filter(self._queue.is_queued.item, cached)), now)
         for index in indices:
             self._queue.remove_split(index)
+        for index in filter(self.is_uncovered.item, cached):
+            if self._lost_primaries.get(index) is worker and self.get_primary(index) not in (None, worker):
+                del self._lost_primaries[index]
+                self._start_handover(index, worker)
+                self._recall_split(index)
 
     def start_request(self, now: float) -> None:
-        """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
-        for index, successor in self._successors.items():
-            has_room = successor.load + self._queue.byte_counts[index] <= successor.capacity
-            if self._is_included[index] and successor.is_usable and has_room and not self.is_answered[index]:
+        """A loaded split moves here: to a worker that has delivered it, or from one that is gone or full."""
+        self._update_capacities()
+        for index, holder in self._backup_holders.items():
+            has_room = holder.load + self._queue.byte_counts[index] <= holder.capacity
+            if self._is_included[index] and holder.is_usable and has_room and not self.is_answered[index]:
                 self._queue.remove_split(index)
                 self._remove_primary(index)
-                self._add_primaries(successor, [index], now)
+                self._add_primaries(holder, [index], now)
+        for worker in self.workers.values():
+            for index, successor in list(worker.successors.items()):
+                if not worker.is_usable and successor.may_be_successor:
+                    self._complete_handover(index, now)
+                elif not worker.is_leaving:
+                    self._end_handover(index)
+            worker.recalls = {}
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
         self._orphans |= {i: (w, cause) for i in orphans if (cause := _find_cause(w := self._primaries[i]))}
         orphans += self._list_overflow()
@@ -149,7 +173,7 @@ class Scheduler:
         for worker in self.workers.values():
             worker.start_request(now)
         self.clock.start_request(now)
-        self._backups, self._successors = {}, {}
+        self._backups, self._backup_holders = {}, {}
         self.is_uncovered, self.is_answered = self._is_included.copy(), np.zeros(len(self.table), bool)
         if self._queue.length and (workers := [w for w in self.workers.values() if w.is_responsive]):
             unloaded: dict[Worker | None, float] = defaultdict(float)
@@ -181,7 +205,13 @@ class Scheduler:
         if len(worker.backups) == 1 and report.backup_byte_count > worker.completed_backup_byte_count:
             for index in self._blocked_backups.keys() & worker.backups:
                 self._blocked_backups[index].discard(worker)
-        return worker.record_progress(report, now)
+        has_advanced, released = worker.record_progress(report, now), set(report.released_splits)
+        for index in [index for index, number in worker.recalls.items() if number <= report.allocation_number]:
+            if index in released and worker.successors[index].may_be_successor:
+                self._complete_handover(index, now)
+            else:
+                self._end_handover(index)
+        return has_advanced
 
     def is_allocated(self, worker: Worker, splits: list[int], is_backup: bool) -> bool:
         """Return whether a part may cover `splits`. The primary parts that pass are disjoint."""
@@ -198,7 +228,7 @@ class Scheduler:
         if not is_backup:
             self.is_answered[indices] = True
         elif is_kept:
-            self._successors.setdefault(splits[0], worker)
+            self._backup_holders.setdefault(splits[0], worker)
         if is_backup and (primary := self.get_primary(splits[0])):
             self._changed_workers[primary], primary.is_superseded = None, primary.is_far_behind and primary.is_slow
         for index in self._backups.keys() & splits if self._backups else ():
@@ -212,8 +242,9 @@ class Scheduler:
             worker.answer_time = now
 
     def schedule_splits(self, now: float, allows_backups: bool = True) -> None:
-        """Extend the queues that are running out, and start the backups that are due."""
+        """Extend the queues that are running out, and start the handovers and backups that are due."""
         workers = self.workers.values()
+        self._update_capacities()
         for worker in workers:
             if worker.has_open_primaries:
                 worker.has_open_primaries = any(map(self.is_uncovered.item, reversed(worker.primaries)))
@@ -229,8 +260,10 @@ class Scheduler:
             short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
             self._deal_splits(short, self._deal_limit, now)
         self._deal_limit = self._prefetch_bytes
-        idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
-        slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
+        if allows_backups:
+            self._replace_departing_workers(now)
+            self._balance_reads(now)
+        slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in self._list_idle_workers()})
         candidates: _Candidates = {}
         for worker in workers if allows_backups else ():
             if slots and worker.has_open_primaries and (cause := _find_cause(worker)):
@@ -253,7 +286,7 @@ class Scheduler:
                 request_digest=request_digest,
                 tasks=self._build_tasks(worker),
                 needs_step=worker.shard is not None or worker.load >= min_loads[worker.site],
-                expected_byte_count=round(worker.load + shares[worker]),
+                expected_byte_count=round(worker.load + worker.preload_byte_count + shares[worker]),
             )
             for worker in workers
         ]
@@ -262,7 +295,7 @@ class Scheduler:
         self._changed_workers[worker] = None
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
-        table, attempts = self.table, worker.primaries | worker.backups
+        table, attempts = self.table, worker.primaries | worker.preloads | worker.backups
         roles = dict.fromkeys(attempts, TaskRole.PRIMARY) | dict.fromkeys(worker.backups, TaskRole.BACKUP)
         # Arrays are read instead of records, each of which would be a cache miss.
         indices = np.fromiter(attempts, np.intp)
@@ -270,6 +303,8 @@ class Scheduler:
             roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, TaskRole.DEFERRED)
         for index in indices[~self.is_uncovered[indices]].tolist():
             roles[index] = TaskRole.ANSWERED if self.is_answered[index] else TaskRole.COVERED
+        roles |= dict.fromkeys(worker.preloads.keys() - worker.backups.keys(), TaskRole.PRELOAD)
+        roles |= dict.fromkeys(filter(self.is_uncovered.item, worker.recalls), TaskRole.RECALLED)
         keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
         received_number, cached_keys = worker.received_number, worker.cached_keys
         splits = [
@@ -282,6 +317,96 @@ class Scheduler:
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))
+
+    def _update_capacities(self) -> None:
+        capacity = sum(w.memory_capacity for w in self.workers.values() if w.is_usable and not w.is_leaving)
+        is_pool_full = self._included_byte_count > capacity
+        for worker in self.workers.values():
+            worker.is_pool_full = is_pool_full
+
+    def _list_idle_workers(self) -> list[Worker]:
+        """The successor of a recalled split is not idle: it is about to be the primary."""
+        workers = self.workers.values()
+        successors = {worker.successors[index] for worker in workers for index in worker.recalls}
+        return [w for w in workers if not w.has_open_primaries and w.is_responsive and w not in successors]
+
+    def _replace_departing_workers(self, now: float) -> None:
+        """Spread their splits over all readers. An idle successor takes over from a disconnected primary."""
+        workers, byte_counts = self.workers.values(), self._queue.byte_counts
+        for worker in workers:
+            if worker.preloads and not worker.may_be_successor:
+                for index in list(worker.preloads):
+                    self._end_handover(index)
+            if worker.successors and not worker.is_departing:
+                for index in sorted(worker.successors.keys() - (worker.recalls if worker.is_responsive else ())):
+                    self._end_handover(index)
+        departing = [worker for worker in workers if worker.is_departing and worker.primaries]
+        if incomplete := [worker for worker in departing if len(worker.successors) < len(worker.primaries)]:
+            backlogs = {w: w.outstanding_byte_count + w.preload_byte_count for w in workers if w.may_be_successor}
+            choice = SuccessorChoice(self.readers, byte_counts, workers, backlogs)
+            indices = {index for worker in incomplete for index in worker.primaries.keys() - worker.successors.keys()}
+            unread = {index for worker in incomplete for index in iterate_recallable_splits(worker, byte_counts)}
+            for group in (indices & unread, indices - unread) if backlogs else ():
+                for index, successor in choice.spread_splits(sorted(group)):
+                    self._start_handover(index, successor)
+        due = []
+        for worker in (worker for worker in departing if worker.has_open_primaries):
+            if not worker.is_connected:
+                due += [i for i, w in worker.successors.items() if not w.has_open_primaries and self.is_uncovered[i]]
+            elif worker.is_responsive:
+                for index in filter(worker.successors.__contains__, iterate_recallable_splits(worker, byte_counts)):
+                    self._recall_split(index)
+            elif worker.recalls:
+                worker.recalls, self._changed_workers[worker] = {}, None
+        for index in due:
+            self._complete_handover(index, now)
+
+    def _balance_reads(self, now: float) -> None:
+        """Recall unread splits for idle workers, such as those that have just joined."""
+        if now < self._balance_time:
+            return
+        workers = self.workers.values()
+        primaries = [worker for worker in workers if worker.unread_byte_counts and worker.is_responsive]
+        primaries = [worker for worker in primaries if not worker.successors]
+        if primaries and (idle := [w for w in self._list_idle_workers() if w.may_be_successor and not w.backups]):
+            self._balance_time = now + _BALANCE_SECONDS_PER_WORKER * len(primaries)
+            choice = SuccessorChoice(self.readers, self._queue.byte_counts, workers, dict.fromkeys(idle, 0.0))
+            for index, successor in choice.balance_reads(primaries, self.clock.backup_delay):
+                if self.is_uncovered[index] and not self._backups.get(index):
+                    self._start_handover(index, successor)
+                    self._recall_split(index)
+
+    def _start_handover(self, index: int, successor: Worker) -> None:
+        self._end_handover(index)
+        self._primaries[index].successors[index], successor.preloads[index] = successor, successor.allocation_number + 1
+        successor.preload_byte_count += self._queue.byte_counts[index]
+        self._changed_workers[successor] = None
+
+    def _recall_split(self, index: int) -> None:
+        primary = self._primaries[index]
+        primary.recalls[index], self._changed_workers[primary] = primary.allocation_number + 1, None
+        primary.attempted_recalls.add(index)
+
+    def _end_handover(self, index: int) -> None:
+        primary = self._primaries[index]
+        if successor := primary.successors.pop(index, None):
+            del successor.preloads[index]
+            successor.preload_byte_count -= self._queue.byte_counts[index]
+            self._changed_workers[successor] = None
+            if primary.recalls.pop(index, None):
+                self._changed_workers[primary] = None
+
+    def _complete_handover(self, index: int, now: float) -> None:
+        primary = self._primaries[index]
+        successor = primary.successors[index]
+        cause = MoveCause.DISCONNECTED if primary.is_leaving else _find_cause(primary) or MoveCause.SLOW
+        self.backup_log.setdefault(primary, (cause, now, {}))[2][index] = successor
+        if not primary.is_usable:
+            self._lost_primaries[index] = primary
+        if index in successor.backups:
+            self._end_backup(successor, index)
+        self._remove_primary(index)
+        self._add_primaries(successor, [index], now)
 
     def _record_blocked_backups(self, worker: Worker) -> None:
         """A worker also stalls if its finished backups are delayed in transit, which says nothing about the files."""
@@ -357,11 +482,14 @@ class Scheduler:
         for index in self._orphans.keys() & indices if self._orphans else ():
             previous, cause = self._orphans.pop(index)
             if previous is not worker:
+                self._lost_primaries[index] = previous
                 self.backup_log.setdefault(previous, (cause, now, {}))[2][index] = worker
 
     def _remove_primary(self, index: int) -> None:
         if worker := self.get_primary(index):
+            self._end_handover(index)
             self._primaries[index], self.is_answered[index] = None, False
+            worker.unread_byte_counts.pop(index, None)
             del worker.primaries[index]
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
@@ -381,6 +509,8 @@ class Scheduler:
         for index in (index for index in reversed(primary.primaries) if self.is_uncovered[index] and slots):
             if (byte_budget := byte_budget - self._queue.byte_counts[index]) < 0:
                 return
+            if index in (primary.recalls if primary.is_connected else primary.successors):
+                continue
             attempts = self._backups.get(index, {})
             live_times = [time for worker, time in attempts.items() if worker.is_responsive]
             if len(live_times) == MAX_BACKUP_COUNT or now < self._queue.compute_retry_time(index):

@@ -22,7 +22,7 @@ _STALL_FACTOR = 5
 class RequestClock:
     def __init__(self, report_seconds: float, suspicion_factor: float, now: float) -> None:
         self.timeout = _SILENT_REPORT_COUNT * report_seconds
-        self._backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
+        self.backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
         self._silently_late_workers: set[Worker] = set()
         """They were silent when their lateness was last judged, which then says nothing about their speed."""
         self.start_request(now)
@@ -40,7 +40,7 @@ class RequestClock:
 
     def has_reported(self, site: str, now: float) -> bool:
         """Return whether each sound worker of `site` has had the time to report on the request."""
-        return now > self._response_times.get(site, math.inf) + self._backup_delay
+        return now > self._response_times.get(site, math.inf) + self.backup_delay
 
     def classify_workers(self, workers: Collection[Worker], now: float) -> None:
         if now - self._check_time > self.timeout / 2:
@@ -90,7 +90,7 @@ class RequestClock:
 
     def _judge_lateness(self, worker: Worker, median_time: float, relative_load: float, now: float) -> None:
         duration, remaining_seconds = median_time - self.start_time, worker.estimate_remaining_seconds()
-        delay = self._backup_delay + _BACKUP_DELAY_SHARE * duration
+        delay = self.backup_delay + _BACKUP_DELAY_SHARE * duration
         progress_time = max(worker.progress_time, self._resume_time)
         if now < median_time:
             remaining_seconds = 0.0

@@ -166,7 +166,7 @@ class _Deal:
         return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
 
     def _may_take(self, worker: Worker, index: int) -> bool:
-        """A worker that has failed the split, is slow or has no room leaves it to a responsive reader that does not."""
+        """A worker that has failed the split, is slow, leaving or full yields to a responsive reader that is not."""
         rank, readers = self._rank_reader(worker, index), self._readers
         if index in readers.failures:
             others = (other for other in readers.iterate_readers(index) if other.is_responsive) if any(rank) else ()
@@ -178,7 +178,7 @@ class _Deal:
         """Return the responsive one with the most room, and a slow one only if all are."""
 
         def build_entry(worker: Worker) -> tuple[bool, float, str, Worker]:
-            return worker.is_slow, -self._compute_room(worker), worker.name, worker
+            return worker.is_slow or worker.is_leaving, -self._compute_room(worker), worker.name, worker
 
         if (heap := self._reader_heaps.get(volume)) is None:
             heap = self._reader_heaps[volume] = sorted(build_entry(w) for w in volume.workers if w.is_responsive)
@@ -191,4 +191,4 @@ class _Deal:
 
     def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
         is_full = self._compute_room(worker) < self._queue.byte_counts[index]
-        return self._readers.count_failures(worker, index), worker.is_slow, is_full
+        return self._readers.count_failures(worker, index), worker.is_slow or worker.is_leaving, is_full

@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 from detnewton.formats.splits import FileEntry
 from detnewton.scheduler.messages import Holding, Inventory, WorkerProgress
 
+_MIN_RATE_SECONDS = 1.0
+"""A worker's read rate is used once it has been measured for this long."""
+
 
 @dataclass(eq=False, slots=True)
 class Worker:
@@ -16,6 +19,8 @@ class Worker:
     is_designated: bool = False
     """It registers the files of `shard`."""
     is_connected: bool = False
+    is_leaving: bool = False
+    """As in `WorkerProgress`."""
     inventory: Inventory | None = None
     holdings: list[Holding] = field(default_factory=list)
     """By age, without the copies that are not verified; valid while `inventory` is set."""
@@ -30,7 +35,10 @@ class Worker:
     """Why its contributions are not trusted until it reconnects."""
     cached_keys: set[int] = field(default_factory=set)
     thread_count: int = 1
-    capacity: float = 0.0
+    memory_capacity: float = 0.0
+    """The file bytes whose rows fit in its memory."""
+    is_pool_full: bool = False
+    """The splits exceed the memory of all workers together."""
     read_byte_count: int = 0
     has_read: bool = False
     """It has made progress, so a read that it fails is evidence against the file."""
@@ -42,6 +50,13 @@ class Worker:
     """`primaries` and `backups` give `Task.attempt` by split index."""
     load: float = 0.0
     """The bytes of `primaries`."""
+    successors: dict[int, "Worker"] = field(default_factory=dict)
+    """By split of `primaries`: the worker that loads it, in order to take it over."""
+    preloads: dict[int, int] = field(default_factory=dict)
+    """`Task.attempt` by split of which it is the successor."""
+    preload_byte_count: float = 0.0
+    _measured_byte_count: float = 0.0
+    _measured_seconds: float = 0.0
     allocation_number: int = 0
     received_number: int = 0
     """It knows the splits of every allocation up to this one."""
@@ -65,6 +80,12 @@ class Worker:
 
     attempted_backups: set[int] = field(default_factory=set)
     """This field and those below are of the open request."""
+    recalls: dict[int, int] = field(default_factory=dict)
+    """By split of `successors` that it is asked to release: the number of the first allocation that asks."""
+    attempted_recalls: set[int] = field(default_factory=set)
+    unread_byte_counts: dict[int, int] = field(default_factory=dict)
+    """As in its last `WorkerProgress`, for the splits that it still has."""
+    _report_seconds: float = 0.0
     urgent_splits: set[int] = field(default_factory=set)
     has_open_primaries: bool = False
     is_superseded: bool = False
@@ -90,6 +111,23 @@ class Worker:
         return self.is_usable and not (self.is_silent or self.is_stalled)
 
     @property
+    def is_departing(self) -> bool:
+        return self.is_leaving or not self.is_connected
+
+    @property
+    def may_be_successor(self) -> bool:
+        return self.is_responsive and not (self.is_leaving or self.is_slow)
+
+    @property
+    def capacity(self) -> float:
+        """The load above which it leaves splits to others. In a full pool, only the speed of reading limits it."""
+        return math.inf if self.is_pool_full else self.memory_capacity
+
+    @property
+    def unread_byte_count(self) -> int:
+        return sum(self.unread_byte_counts.values())
+
+    @property
     def is_blocked(self) -> bool:
         """It reports, but makes no progress on unfinished primaries. A part that is only in transit is finished."""
         return self.is_usable and self.is_stalled and not self.is_silent and self.outstanding_byte_count >= 1
@@ -106,20 +144,26 @@ class Worker:
         """Extrapolate its last progress. This only decides whether backups are worth starting, or waiting is."""
         return None if self._seconds_per_byte is None else self._seconds_per_byte * self.outstanding_byte_count
 
+    def estimate_read_rate(self) -> float | None:
+        """Return the file bytes that it loads in a second, if that is known."""
+        is_known = self._measured_seconds >= _MIN_RATE_SECONDS and self._measured_byte_count > 0
+        return self._measured_byte_count / self._measured_seconds if is_known else None
+
     def set_inventory(self, inventory: Inventory, holdings: list[Holding]) -> None:
         self.inventory, self.holdings, self.cached_keys = inventory, holdings, set(inventory.cached_keys)
-        self.thread_count, self.capacity = max(inventory.thread_count, 1), inventory.capacity or math.inf
+        self.thread_count, self.memory_capacity = max(inventory.thread_count, 1), inventory.capacity or math.inf
         self.received_number, self.inventory_number = 0, self.allocation_number
 
     def start_request(self, now: float) -> None:
         self.start_work(now)
         self.attempted_backups, self.urgent_splits, self.backups = set(), set(), {}
         self.has_open_primaries, self.answer_time = bool(self.primaries), math.inf
-        self.is_superseded = False
+        self.is_superseded, self.attempted_recalls = False, set()
         self.reset_progress()
 
     def reset_progress(self) -> None:
         self.completed_byte_count, self.elapsed_seconds, self._seconds_per_byte = 0.0, 0.0, None
+        self.unread_byte_counts, self._report_seconds = {}, 0.0
 
     def start_work(self, now: float) -> None:
         if not self.has_work:
@@ -134,7 +178,8 @@ class Worker:
     def record_progress(self, report: WorkerProgress, now: float) -> bool:
         """Return whether the report, which is for the open request, shows progress."""
         self.read_byte_count = max(self.read_byte_count, report.read_byte_count)
-        self.capacity = report.capacity or self.capacity
+        self.memory_capacity = report.capacity or self.memory_capacity
+        self._record_reads(report)
         if report.allocation_number > self.inventory_number:
             self.received_number = max(self.received_number, report.allocation_number)
         byte_count = report.completed_byte_count - self.completed_byte_count
@@ -147,3 +192,13 @@ class Worker:
         if has_advanced:
             self.record_advance(now)
         return has_advanced
+
+    def _record_reads(self, report: WorkerProgress) -> None:
+        if (seconds := report.elapsed_seconds - self._report_seconds) < 0:
+            return  # The report has been overtaken.
+        counts, previous = report.unread_byte_counts, self.unread_byte_counts
+        if indices := previous.keys() - report.released_splits:
+            self._measured_byte_count += sum(max(previous[index] - counts.get(index, 0), 0) for index in indices)
+            self._measured_seconds += seconds
+        self.unread_byte_counts = {index: count for index, count in counts.items() if index in self.primaries}
+        self._report_seconds = report.elapsed_seconds

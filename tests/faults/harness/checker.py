@@ -46,7 +46,7 @@ def check_history(cluster, final_models, findings):
     _check_read_order(history, entries, findings)
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
-    findings.counts["splits with backups"] += history.count_backed_up_splits()
+    findings.counts["splits with backups"] += history.count_splits(BACKUP_ROLE)
     previous, attempts = None, {}
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)

@@ -21,6 +21,16 @@ async def kill_node(cluster, name):
 
 
 @asynccontextmanager
+async def terminate_node(cluster, name):
+    """The worker gets SIGTERM, and must exit by itself with status 0."""
+    cluster.nodes[name].terminate()
+    yield
+    await wait_until(lambda: cluster.nodes[name].exit_code == 0, f"{name} exits with status 0")
+    async with kill_node(cluster, name):
+        pass
+
+
+@asynccontextmanager
 async def pause_node(cluster, name):
     """A replica's etcd member keeps running."""
     cluster.nodes[name].pause()

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-ANSWERED_ROLE, BACKUP_ROLE = 2, 3
+ANSWERED_ROLE, BACKUP_ROLE, RECALLED_ROLE, PRELOAD_ROLE = 2, 3, 5, 6
 ACCEPTED = "accepted"
 TRAFFIC_FILE_NAME = "traffic.pickle"
 
@@ -92,13 +92,14 @@ class History:
         allocations = [item for item in self.allocations[worker, self.layout_ids.get(tag)] if item["epoch"] == tag[2]]
         current = [Task(*task) for item in allocations if item["request_digest"] == tag[3] for task in item["tasks"]]
         previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
-        return current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
+        tasks = current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
+        return [task for task in tasks if task.role != PRELOAD_ROLE]
 
-    def count_backed_up_splits(self):
-        """Count each split once for every request in which a worker has received a backup of it."""
+    def count_splits(self, role):
+        """Count each split once for every request in which a worker has received it with `role`."""
         allocations = [item for items in self.allocations.values() for item in items]
         tasks = ((item["request_digest"], Task(*task)) for item in allocations for task in item["tasks"])
-        return len({(digest, task.split_index) for digest, task in tasks if task.role == BACKUP_ROLE})
+        return len({(digest, task.split_index) for digest, task in tasks if task.role == role})
 
     def list_submissions(self, node_name, retrain_id):
         groups = (items for (node, tag), items in self.submissions.items() if (node, tag[0]) == (node_name, retrain_id))

@@ -59,6 +59,9 @@ class NodeProcess:
                     return [psutil.Process(int(item)) for item in (pid, *children.read().split())]
         return []
 
+    def terminate(self):
+        send_signal(self.list_processes()[:1], signal.SIGTERM)
+
     def pause(self):
         self.is_paused = True
         send_signal(self.list_processes()[:1], signal.SIGSTOP)

@@ -24,6 +24,7 @@ _PLAIN_FAULTS = (
     | DISK_FAULTS
     | {"pause machine": faults.pause_machine, "full disk": faults.fill_disk}
 )
+_WORKER_FAULTS = LINK_FAULTS | {"terminate": faults.terminate_node}
 _RANDOMIZED_FAULTS = {
     "corrupt disk": faults.corrupt_disk,
     "clock skew": faults.skew_clock,
@@ -90,6 +91,16 @@ def add_backups(episodes, seed):
                 draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS]), "leader"), start_seconds=0
             )
             yield Episode(generator.choice(list(BackupStage)), [first_fault, *added, episode.faults[-1]])
+
+
+def add_terminations(episodes):
+    """Repeat each episode that kills a worker, with SIGTERM in place of SIGKILL."""
+    for episode in episodes:
+        is_kill = [fault.kind == "kill" and fault.role.endswith("worker") for fault in episode.faults]
+        yield episode
+        if any(is_kill):
+            pairs = zip(episode.faults, is_kill, strict=True)
+            yield Episode(episode.stage, [replace(fault, kind="terminate") if flag else fault for fault, flag in pairs])
 
 
 def prolong_faults(episodes, seed):
@@ -189,7 +200,7 @@ def _create_fault(cluster, fault, name, generator):
         return _create_partition(cluster, name, PARTITIONS[fault.kind], generator)
     if fault.kind in _RANDOMIZED_FAULTS:
         return _RANDOMIZED_FAULTS[fault.kind](cluster, name, generator)
-    return (_PLAIN_FAULTS | LINK_FAULTS)[fault.kind](cluster, name)
+    return (_PLAIN_FAULTS | _WORKER_FAULTS)[fault.kind](cluster, name)
 
 
 def _create_partition(cluster, name, direction, generator):

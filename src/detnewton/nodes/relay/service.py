@@ -27,7 +27,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, FingerprintReport, Inventory, TaskRole, WorkerProgress
+from detnewton.scheduler.messages import Allocation, FingerprintReport, Inventory, WorkerProgress
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -122,7 +122,7 @@ class Relay:
         state = self._workers.get(allocation.worker)
         if state is not None and state.allocation_number != allocation.number:
             state.allocation_number = allocation.number
-            state.has_primaries = any(task.role is not TaskRole.BACKUP for task in allocation.tasks)
+            state.has_primaries = any(task.role.is_primary for task in allocation.tasks)
             self.hub.send_allocation(allocation)
             self._update_awaited(allocation.worker, state)
 

@@ -4,10 +4,12 @@ import asyncio
 import logging
 import os
 import random
+import signal
 from collections.abc import Sequence
 from typing import NoReturn
 
 from detnewton.concurrency.resources import count_cores
+from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig, parse_byte_count
 from detnewton.data.listing import DataLocation
@@ -48,18 +50,22 @@ def run_worker(
     async def serve_leader() -> None:
         worker = WorkerService(Storage(location, identity, marker, is_private), memory_limit, thread_count, preload)
         urls = [*replica_urls, *relay_urls]
-        async with (
-            create_session(credentials.token, credentials.ca_certificate_path, urls) as session,
-            asyncio.TaskGroup() as tasks,
-        ):
-            tasks.create_task(worker.run())
+        async with create_session(credentials.token, credentials.ca_certificate_path, urls) as session:
             dialer = Dialer(session, worker.uplink, identity)
             if relay_urls:
-                await dialer.connect_relays(ordered_relay_urls, replica_urls if config.direct_fallback else ())
+                dialing = dialer.connect_relays(ordered_relay_urls, replica_urls if config.direct_fallback else ())
             else:
-                await dialer.connect_replicas(replica_urls)
+                dialing = dialer.connect_replicas(replica_urls)
+            await run_until_first_exit(worker.run(), dialing, _drain_on_sigterm(worker, config.notice_seconds))
 
     run_until_signal(serve_leader())
     # The interpreter's own exit would wait for a stalled read, and can abort while Arrow's threads call into Python.
     logging.shutdown()
     os._exit(0)
+
+
+async def _drain_on_sigterm(worker: WorkerService, notice_seconds: float) -> None:
+    has_signal = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, has_signal.set)
+    await has_signal.wait()
+    await worker.drain_session(notice_seconds)

@@ -54,6 +54,7 @@ class WorkerService:
         self._session: Session | None = None
         """The last one. It continues if its assignment returns after a lost connection."""
         self._is_assigned = False
+        self._has_session_ended = asyncio.Event()
 
     def handle_link_opened(self, link: Link) -> None:
         """Nothing is sent until the hub sends an assignment."""
@@ -74,6 +75,8 @@ class WorkerService:
                 self._memory,
                 lambda *item: self.uplink.send_message(*item),
             )
+        if assignment is None or session is not self._session:
+            self._has_session_ended.set()
         self._state_changed.set()
 
     def handle_allocation(self, allocation: Allocation) -> None:
@@ -111,6 +114,14 @@ class WorkerService:
             else:
                 work = [self._prepare_next_retrain()]
             await run_until_first_exit(*work, self._wait_for_change())
+
+    async def drain_session(self, notice_seconds: float) -> None:
+        """Hand the splits over. Return when the assignment ends, or after `notice_seconds`."""
+        if self._is_assigned:
+            logger.info("leaving the retrain", extra={"notice_seconds": notice_seconds})
+            self._has_session_ended.clear()
+            self._apply_event(Session.handle_notice)
+            await wait_for_event(self._has_session_ended, notice_seconds)
 
     async def _wait_for_change(self) -> None:
         await self._state_changed.wait()

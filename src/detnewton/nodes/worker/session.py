@@ -108,6 +108,7 @@ class Session:
         self._failures: dict[Attempt, SplitFailure] = {}
         self._stalled: set[Attempt] = set()
         """They have held up a primary part, so they follow the other splits in a part of their own."""
+        self._is_leaving = False
         self._running: dict[int, set[Attempt]] = {}
         """By part number. This field and those below are of the current request."""
         self._primary_number: int | None = None
@@ -149,6 +150,12 @@ class Session:
                 if task.split is not None:
                     self._memory.splits[task.key] = self.assignment.snapshots[task.age], task.split
                     self._memory.content_hashes.pop(task.key, None)
+                if task.role is TaskRole.RECALLED:
+                    self._report_time = -math.inf
+
+    def handle_notice(self) -> None:
+        """The process will exit. It tells the leader, and from now on sends each split as soon as it is finished."""
+        self._is_leaving, self._report_time = True, -math.inf
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, now: float) -> None:
         if request is not None and self._request is not None and request.tag == self._request.tag:
@@ -279,7 +286,7 @@ class Session:
         if allocation.request_digest == request.tag.request_digest:
             return tasks
         return {
-            attempt: replace(task, role=TaskRole.PRIMARY)
+            attempt: replace(task, role=TaskRole.PRIMARY) if task.role.is_primary else task
             for attempt, task in tasks.items()
             if task.role != TaskRole.BACKUP
         }
@@ -292,17 +299,15 @@ class Session:
                 self._failures[index, attempt], self._report_time = replace(failure, attempt=attempt), -math.inf
 
     def _detach_stalled_splits(self, now: float) -> None:
-        """Let a stalled primary part end with its finished splits. The others keep loading, for the next part."""
+        """Let a stalled or leaving worker's part end with its finished splits. The others load for the next part."""
         if (number := self._primary_number) is None:
             return
         attempts, progress = self._running[number], self._engine.get_progress()
         shares = {attempt: progress.get(attempt[0], SplitProgress()).completed_share for attempt in attempts}
         if (total := math.fsum(shares.values())) != self._primary_share:
             self._primary_share, self._primary_progress_time = total, now
-        if (
-            now < self._primary_progress_time + _STALL_FACTOR * self.assignment.report_seconds
-            or 1 not in shares.values()
-        ):
+        is_stalled = now >= self._primary_progress_time + _STALL_FACTOR * self.assignment.report_seconds
+        if not (is_stalled or self._is_leaving) or 1 not in shares.values():
             return
         for attempt in sorted(attempt for attempt, share in shares.items() if share < 1):
             if self._engine.shrink_part(number, attempt[0]):
@@ -314,6 +319,7 @@ class Session:
         settled = set(self._failures).union(*(part.attempts for part in self._sent.values()))
         has_urgent = any(task.role is TaskRole.PRIMARY and attempt not in settled for attempt, task in tasks.items())
         deferred = {attempt for attempt, task in tasks.items() if task.role is TaskRole.DEFERRED and has_urgent}
+        deferred |= {attempt for attempt, task in tasks.items() if task.role is TaskRole.RECALLED}
         for number, attempts in list(self._running.items()):
             for attempt in sorted(attempts - (tasks.keys() - optional - deferred - self._failures.keys())):
                 if self._engine.shrink_part(number, attempt[0]):
@@ -323,7 +329,7 @@ class Session:
                 self.finish_part(number, None, 0.0)
         started = set().union(*self._running.values(), *(part.attempts for part in self._sent.values()))
         self._omitted |= optional - started
-        unneeded = self._omitted.union(self._failures, deferred - started)
+        unneeded = self._omitted.union(self._failures, deferred - started, self._list_waiting_preloads(request, tasks))
         needed = {attempt: task for attempt, task in tasks.items() if attempt not in unneeded}
         splits = {
             task.index: AllocatedSplit(
@@ -336,7 +342,7 @@ class Session:
             self._keys |= {task.index: task.key for task in needed.values()}
             self._engine.set_splits(request, splits)
         pending = [attempt for attempt in needed if attempt not in started]
-        if primaries := [attempt for attempt in pending if tasks[attempt].role is not TaskRole.BACKUP]:
+        if primaries := [attempt for attempt in pending if tasks[attempt].role.is_primary]:
             unstalled = [attempt for attempt in primaries if attempt not in self._stalled]
             if self._primary_number is None:
                 has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
@@ -348,6 +354,25 @@ class Session:
         for attempt in pending:
             if tasks[attempt].role is TaskRole.BACKUP:
                 self._start_part(request, [attempt], is_supplement=True)
+
+    def _list_waiting_preloads(self, request: RoundRequest, tasks: dict[Attempt, Task]) -> list[Attempt]:
+        """A preload would take bandwidth from the splits that the request waits for, so it starts after them."""
+        running = self._splits or ()
+        preloads = [a for a, task in tasks.items() if task.role is TaskRole.PRELOAD and task.index not in running]
+        if not (preloads and request.task):
+            return preloads
+        unread_indices = self._count_unread_bytes(tasks).keys()
+        is_loading = any(task.index in unread_indices and task.role is TaskRole.PRIMARY for task in tasks.values())
+        return preloads if is_loading else []
+
+    def _count_unread_bytes(self, tasks: dict[Attempt, Task]) -> dict[int, int]:
+        progress, byte_counts = self._engine.get_progress(), {}
+        for attempt, task in tasks.items():
+            item = progress.get(task.index, SplitProgress())
+            if item.summary is None and task.role.is_primary and attempt not in self._failures:
+                byte_count = self._memory.splits[task.key][1].byte_count
+                byte_counts[task.index] = math.ceil((1 - item.completed_share) * byte_count)
+        return byte_counts
 
     def _start_part(self, request: RoundRequest, attempts: list[Attempt], is_supplement: bool) -> int:
         self._running[number := next(self._memory.part_numbers)] = set(attempts)
@@ -363,6 +388,8 @@ class Session:
             )
             byte_counts[task.role is TaskRole.BACKUP] += share * max(self._memory.splits[task.key][1].byte_count, 1.0)
         read_byte_count, capacity = self._engine.get_usage()
+        recalled = {attempt for attempt, task in tasks.items() if task.role is TaskRole.RECALLED}
+        loading = {attempt: task for attempt, task in tasks.items() if request.task and attempt not in finished}
         return WorkerProgress(
             retrain_id=self.assignment.retrain_id,
             worker=self._worker,
@@ -375,4 +402,7 @@ class Session:
             read_byte_count=read_byte_count - self._first_read_byte_count,
             capacity=capacity,
             failures={index: failure for (index, _), failure in self._failures.items()},
+            unread_byte_counts=self._count_unread_bytes(loading),
+            released_splits=sorted(index for index, _ in recalled - running - finished),
+            is_leaving=self._is_leaving,
         )
