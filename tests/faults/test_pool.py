@@ -76,10 +76,14 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
             )
         await trial.clients.wait_for_retrain(retrain_id)
 
+    def is_part_of_another_worker(node, message):
+        """While these are held, no worker is idle, so none backs up the splits or takes them over."""
+        return node in POOL and node != worker and message["type"] == "Submission"
+
     async def restart_before_acceptance(trial):
         cluster, counts = trial.cluster, trial.history.rejection_counts
         async with contextlib.AsyncExitStack() as stack, contextlib.AsyncExitStack() as first_process:
-            stack.enter_context(cluster.worker_links.hold_messages(lambda _, message: scenarios.is_backup(message)))
+            stack.enter_context(cluster.worker_links.hold_messages(is_part_of_another_worker))
             await first_process.enter_async_context(faults.withhold_submissions(cluster, worker))
             retrain_id = await stack.enter_async_context(scenarios.keep_first_round_open(trial))
             await scenarios.wait_for_first_part(trial, worker, retrain_id)

@@ -7,6 +7,7 @@ reads all others, and is the only source of error messages.
 
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -131,6 +132,18 @@ class Chunk:
     def peak_byte_count(self) -> int:
         """While it is loaded, without `THREAD_BUFFER_BYTES` for each thread."""
         return sum(segment.peak_byte_count for segment in self.segments)
+
+    def receive_bytes(self, memory: TileMemory) -> Iterator[float]:
+        """Start the remote reads, and yield each share of the rows that arrives. The files arrive concurrently."""
+        row_count, files = self.row_count or 1, defaultdict(list)
+
+        def scale_shares(segment: Segment, shares: Iterable[float]) -> Iterator[float]:
+            with translate_read_errors(segment.context):
+                yield from (share * segment.span.row_count / row_count for share in shares)
+
+        for segment in self.segments:
+            files[segment.context].append(scale_shares(segment, segment.span.receive_bytes(memory)))
+        return map(sum, itertools.zip_longest(*map(itertools.chain.from_iterable, files.values()), fillvalue=0.0))
 
     def read_segment_columns(self) -> list[SegmentColumn]:
         """Return the columns of the setting `segments`."""

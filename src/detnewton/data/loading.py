@@ -63,7 +63,7 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 16
 """The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
-_RECEIVING_SHARE = 0.5
+_RECEIVING_SHARE = 0.9
 """Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
 _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
@@ -358,11 +358,9 @@ class SplitReader:
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         received_share = 0.0
-        for context, shares in [(segment.context, segment.span.receive_bytes(memory)) for segment in chunk.segments]:
-            with translate_read_errors(context):
-                for share in shares:
-                    received_share += share / len(chunk.segments)
-                    report_progress(_RECEIVING_SHARE * share / len(chunk.segments))
+        for share in chunk.receive_bytes(memory):
+            received_share += share
+            report_progress(_RECEIVING_SHARE * share)
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
