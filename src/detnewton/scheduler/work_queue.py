@@ -4,6 +4,7 @@ import heapq
 import math
 from collections import deque
 from collections.abc import Collection, Iterable
+from functools import cache
 from itertools import islice
 from statistics import median
 
@@ -73,6 +74,22 @@ class WorkQueue:
         if due := [index for index, time in self._retry_times.items() if time <= now]:
             self._retry_times = {index: time for index, time in self._retry_times.items() if time > now}
             self.add_splits(due)
+
+    def estimate_shares(self, workers: Iterable[Worker]) -> dict[Worker, float]:
+        """Return the queued bytes that each of `workers` gets if all threads read equally fast."""
+
+        @cache
+        def compute_thread_share(volume: Volume) -> float:
+            byte_count = self._readers.table.byte_counts[volume.indices[self.is_queued[volume.indices]]].sum()
+            copies = self._readers.get_volumes(next(reversed(volume.queue)))
+            thread_count = sum(w.thread_count for copy in copies for w in copy.workers if w.is_responsive)
+            return float(byte_count) / max(thread_count, 1)
+
+        shares = dict.fromkeys(workers, 0.0)
+        for worker in (worker for worker in shares if self.length and worker.is_responsive):
+            volumes = self._readers.list_worker_volumes(worker)
+            shares[worker] = worker.thread_count * sum(map(compute_thread_share, volumes))
+        return shares
 
     def deal_splits(self, outstanding: dict[Worker, float], limit: float) -> dict[int, Worker]:
         """Remove and return splits, until each worker has `limit` bytes outstanding for each thread."""
@@ -149,7 +166,7 @@ class _Deal:
         return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
 
     def _may_take(self, worker: Worker, index: int) -> bool:
-        """A worker that has failed the split, is slow or has no room leaves it to a responsive reader that does not."""
+        """A worker that has failed the split, is slow, leaving or full yields to a responsive reader that is not."""
         rank, readers = self._rank_reader(worker, index), self._readers
         if index in readers.failures:
             others = (other for other in readers.iterate_readers(index) if other.is_responsive) if any(rank) else ()
@@ -161,7 +178,7 @@ class _Deal:
         """Return the responsive one with the most room, and a slow one only if all are."""
 
         def build_entry(worker: Worker) -> tuple[bool, float, str, Worker]:
-            return worker.is_slow, -self._compute_room(worker), worker.name, worker
+            return worker.is_slow or worker.is_leaving, -self._compute_room(worker), worker.name, worker
 
         if (heap := self._reader_heaps.get(volume)) is None:
             heap = self._reader_heaps[volume] = sorted(build_entry(w) for w in volume.workers if w.is_responsive)
@@ -174,4 +191,4 @@ class _Deal:
 
     def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
         is_full = self._compute_room(worker) < self._queue.byte_counts[index]
-        return self._readers.count_failures(worker, index), worker.is_slow, is_full
+        return self._readers.count_failures(worker, index), worker.is_slow or worker.is_leaving, is_full
