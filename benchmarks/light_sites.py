@@ -111,7 +111,7 @@ class ScriptedWorker:
 
     def _list_open_tasks(self):
         tasks, backup_role = self._allocation.tasks, TaskRole.BACKUP
-        keys, self._backup_keys = {task.index: task.key for task in tasks if task.role is not backup_role}, {}
+        keys, self._backup_keys = {task.index: task.key for task in tasks if not task.role or task.role.is_primary}, {}
         self._byte_count, closed_splits = sum(map(self._byte_counts.get, keys.values())), set(self._answered_splits)
         if self._allocation.request_digest == self._request.tag.request_digest:
             for task in [task for task in tasks if task.role and task.index not in closed_splits]:

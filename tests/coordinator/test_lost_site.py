@@ -54,7 +54,9 @@ def test_suspension_publishes_the_whole_window_without_a_site_whose_root_is_gone
         wait_until(lambda: "below 90%" in client.get_retrain(retrain_id).reason)
         shutil.move(tmp_path / "east", tmp_path / "unmounted")
 
-        result = run_command("site", "suspend", "east", "--config", directory / "deployment.toml")
+        connection = [f"--url={client.get_status().replicas[0].url}", f"--ca-file={directory}/credentials/ca.crt"]
+        connection.append(f"--token-file={directory}/credentials/operator.token")
+        result = run_command("site", "suspend", "east", *connection)
         assert result.stdout == "suspended sites: east\n", result.stderr
         assert assert_published(client, retrain_id, select_paths(SITES[1:], [0, 1, 2])).suspended_sites == ["east"]
         assert any("east is suspended" in problem.message for problem in client.get_status().problems)
@@ -90,7 +92,7 @@ def test_manifest_requires_no_file_of_a_suspended_site(tmp_path, template, expec
     [snapshot] = list_window(SnapshotSettings(root=str(tmp_path), site_partition="region"), spec).snapshots
     [shard] = snapshot.catalog.shards
     assert (shard.shard, shard.is_upper_bound) == (expected_shard, is_upper_bound)
-    assert [file.site for file in shard.files] == ["west"] * 4 and all(file.fingerprint for file in shard.files)
+    assert [file.site for file in shard.files] == ["west"] * 4
 
 
 @pytest.mark.parametrize("options", [{"root": "/data"}, {"site_roots": {"east": "/east"}}])

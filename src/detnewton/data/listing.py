@@ -53,7 +53,7 @@ class DataLocation:
     markers: frozenset[str] = frozenset()
     """The names of files in a snapshot's top directory that are no data, whatever they contain."""
     suspended_sites: tuple[str, ...] = ()
-    """A listing omits their files. `site_roots` must lack them."""
+    """A catalog omits their files. `site_roots` must lack them."""
 
     @property
     def is_local(self) -> bool:
@@ -119,7 +119,7 @@ def list_snapshot_files(
                 if (path := file.path[directory_length:]) in location.markers:
                     continue
                 file_site = location.find_site(path := prefix + path)
-                if (site is None or file_site in (site, EVERY_SITE)) and file_site not in location.suspended_sites:
+                if site is None or file_site in (site, EVERY_SITE):
                     size, time_ns = file.size, file.change_time_ns
                     files[
                         FileEntry(0, prefix + name, path, size, file.is_splittable, file.version, file_site, time_ns)

@@ -186,8 +186,7 @@ class ListingRequest(msgspec.Struct, frozen=True, tag=True):
     site: str | None
     """With `snapshots.site_roots`, the site whose root is listed."""
     markers: frozenset[str]
-    suspended_sites: tuple[str, ...]
-    """`markers` and `suspended_sites` are those of the leader's `DataLocation`."""
+    """`DataLocation.markers`"""
 
 
 class ListingReport(msgspec.Struct, frozen=True, tag=True):

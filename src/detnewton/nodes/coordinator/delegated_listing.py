@@ -30,6 +30,7 @@ _SLACK_SECONDS = 0.5
 class _PendingReports:
     expected_digests: dict[tuple[str, str | None], dict[str, str]]
     """By snapshot and `ListingRequest.site`: those that no report has matched."""
+    suspended_sites: tuple[str, ...]
     awaited_count: int = 0
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -44,7 +45,10 @@ class ListingDelegator:
         if (pending := self._pending.get(report.check_id)) is None:
             return
         key = report.snapshot, report.site
-        if report.change_digests is not None and pending.expected_digests.get(key) == report.change_digests:
+        digests = {
+            site: item for site, item in (report.change_digests or {}).items() if site not in pending.suspended_sites
+        }
+        if report.change_digests is not None and pending.expected_digests.get(key) == digests:
             del pending.expected_digests[key]
         pending.awaited_count -= 1
         if pending.awaited_count == 0:
@@ -66,7 +70,8 @@ class ListingDelegator:
                 (name, site): {key: digest for key, digest in catalog.change_digests.items() if site in (None, key)}
                 for name, catalog in catalogs.items()
                 for site in sites
-            }
+            },
+            location.suspended_sites,
         )
 
         def is_unchanged(catalog: Catalog) -> bool:
@@ -77,7 +82,7 @@ class ListingDelegator:
         try:
             for site in sites:
                 for worker, names in self._distribute_snapshots(reversed(catalogs), site, location).items():
-                    request = ListingRequest(worker, check_id, names, site, location.markers, location.suspended_sites)
+                    request = ListingRequest(worker, check_id, names, site, location.markers)
                     self._hub.send_listing_request(request)
                     pending.awaited_count += len(names)
             if pending.awaited_count:

@@ -53,6 +53,8 @@ class FileListing:
     """The encoded path, size and version of each file."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
+    suspended_shards: frozenset[str] | None = None
+    """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
 
 
 @dataclass(frozen=True)
@@ -156,7 +158,9 @@ class SnapshotInspector:
             entries = self._select_complete_files(
                 name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
             )
-        shards = self._build_expectations(entries, manifest, not sent_manifest)
+        shards = self._build_expectations(
+            entries, manifest, not sent_manifest, files.suspended_shards if is_marked else None
+        )
         if config.trust_listing:
             _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
@@ -202,13 +206,17 @@ class SnapshotInspector:
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
+            suspended_shards = None
+            if sites := self.location.suspended_sites:
+                suspended_shards = frozenset(entry.shard for entry in files if entry.site in sites)
+                files = {entry: file for entry, file in files.items() if entry.site not in sites}
             is_local = all(file.is_local for file in files.values())
             identities = encode_array(
                 (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
                 for entry, file in files.items()
             )
             start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -308,8 +316,13 @@ class SnapshotInspector:
         prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
         return {prefix + path: fingerprint for path, fingerprint in entry.get_fingerprints().items()}
 
-    def _omit_suspended_files(self, shard: ShardExpectation) -> ShardExpectation | None:
-        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound."""
+    def _omit_suspended_files(
+        self, shard: ShardExpectation, suspended_shards: frozenset[str] | None
+    ) -> ShardExpectation | None:
+        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound.
+
+        `suspended_shards` are those of a listing that is known to be complete.
+        """
         location, directory = self.location, f"{shard.shard}/"
         if location.site_roots or location.find_site_directory(directory):
             return None if location.is_suspended(directory) else shard
@@ -317,10 +330,16 @@ class SnapshotInspector:
         remaining = {path: fingerprint for path, fingerprint in stated.items() if not location.is_suspended(path)}
         if stated and len(remaining) in (0, len(stated)):
             return shard if remaining else None
+        if not stated and suspended_shards is not None and bool(shard.files) != (shard.shard in suspended_shards):
+            return shard if shard.files else None
         return replace(shard, is_upper_bound=True, fingerprint="", file_fingerprints=remaining or None)
 
     def _build_expectations(
-        self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
+        self,
+        files: Sequence[FileEntry],
+        manifest: Sequence[ManifestEntry],
+        adds_configured: bool = False,
+        suspended_shards: frozenset[str] | None = None,
     ) -> list[ShardExpectation]:
         """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
         config, weight = self._config, self._settings.weight
@@ -341,7 +360,11 @@ class SnapshotInspector:
             if entry.shard in shard_files or not self._is_marker_entry(entry)
         }
         if self.location.suspended_sites:
-            shards = {name: rest for name, shard in shards.items() if (rest := self._omit_suspended_files(shard))}
+            shards = {
+                name: rest
+                for name, shard in shards.items()
+                if (rest := self._omit_suspended_files(shard, suspended_shards))
+            }
         shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
         for shard, entries in shard_files.items():
             if shard not in shards:

@@ -36,7 +36,7 @@ class ListingResponder:
         if self._storage.is_private:  # A copy in an object store has the same versions as the root's file.
             return None
         try:
-            location = replace(self._storage.location, markers=request.markers, suspended_sites=request.suspended_sites)
+            location = replace(self._storage.location, markers=request.markers)
             return compute_site_digests(
                 list_snapshot_files(location, snapshot, site=request.site), compute_change_digest
             )
