@@ -52,6 +52,7 @@ ARGUMENTS = {
     "scaling": "8000x3 --shards 1 --repeats 1",
     "scheduler_simulation": "--seeds 1 --workers 4 --processes 1",
     "scoring": "--rows 100 --repeats 1 --formats onnx",
+    "single_read": "--cases --workers 1 --rows 50000 --files 2 --memory-ratio 0.01 --read-seconds 1 --idle-seconds 0.2",
     "step_error": "--plot {directory}/plot.png --workers 10 30",
     "stragglers": "--scenarios undisturbed --workers 2",
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",

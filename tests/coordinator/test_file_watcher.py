@@ -103,6 +103,11 @@ async def test_resubmitted_retrain_changes_its_files_only_after_an_older_snapsho
     assert list(leader.term.state.retrains) == [retrain_id]
 
 
+async def test_a_repeated_submission_shares_the_listing_in_progress(leader):
+    assert len(set(await asyncio.gather(leader.submit_retrain(), leader.submit_retrain()))) == 1
+    assert leader.listed_snapshots == ["hour-2", "hour-1"]
+
+
 async def test_attempt_starts_once_and_before_it_is_saved(leader):
     running, term = [], leader.term
     term.log.save_documents.side_effect = lambda *_: running.extend(term.state.list_running())

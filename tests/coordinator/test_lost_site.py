@@ -80,14 +80,18 @@ def test_only_a_configured_site_reads_the_files_of_a_lost_one(tmp_path):
             assert not assert_published(client, retrain_id, paths).suspended_sites
 
 
+@pytest.mark.parametrize("hashes_files", [False, True])
 @pytest.mark.parametrize(
     ("template", "expected_shard", "is_upper_bound"),
     [("region={}", "region=west", False), ("{0}/region={0}", "west", False), ("mixed/region={}", "mixed", True)],
 )
-def test_manifest_requires_no_file_of_a_suspended_site(tmp_path, template, expected_shard, is_upper_bound):
+def test_manifest_requires_no_file_of_a_suspended_site(
+    tmp_path, template, expected_shard, is_upper_bound, hashes_files
+):
     for site in "east", "west":
         write_site_files(tmp_path / "hour" / template.format(site), tmp_path / "hour")
-    write_manifest(str(tmp_path / "hour"), DataSettings(), build_manifest(str(tmp_path / "hour"), DataSettings()))
+    manifest = build_manifest(str(tmp_path / "hour"), DataSettings(), hashes_files=hashes_files)
+    write_manifest(str(tmp_path / "hour"), DataSettings(), manifest)
     spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(), suspended_sites=("east",))
     [snapshot] = list_window(SnapshotSettings(root=str(tmp_path), site_partition="region"), spec).snapshots
     [shard] = snapshot.catalog.shards

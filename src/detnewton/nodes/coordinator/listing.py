@@ -18,6 +18,7 @@ from detnewton.data.listing import DataLocation
 from detnewton.data.stores import resolve_uri
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
 from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.listing_durations import ListingDurations
@@ -86,6 +87,8 @@ class WindowLister:
         self.durations = ListingDurations()
         self._config = config
         self._pending_count, self._failure_time = 0, -math.inf
+        self._submissions: dict[bytes, asyncio.Future[WindowListing | None]] = {}
+        """By encoded request: the listings of `list_new_request` in progress."""
         self._log = log
         self._delegator = delegator
         self._catalogs = CatalogCache()
@@ -110,6 +113,17 @@ class WindowLister:
         self._restored |= {key: {} for key in keys}
         return snapshots
 
+    async def list_new_request(self, state: ClusterState, request: TrainingRequest) -> WindowListing:
+        """A client repeats a request whose listing outlasts its timeout. Both use that listing, unless it fails."""
+        if (pending := self._submissions.get(key := encode_value(request))) is not None:
+            return await asyncio.shield(pending) or await self.list_files(state, request, trusts_cache=True)
+        listing, self._submissions[key] = None, asyncio.Future()
+        try:
+            listing = await self.list_files(state, request, trusts_cache=True)
+        finally:
+            self._submissions.pop(key).set_result(listing)
+        return listing
+
     async def list_files(
         self, state: ClusterState, request: TrainingRequest, attempt: Attempt | None = None, *, trusts_cache: bool
     ) -> WindowListing:
@@ -118,7 +132,12 @@ class WindowLister:
         The verdicts of `attempt` apply while its newest snapshot is unchanged.
         """
         verdicts = attempt.verdicts if attempt else {}
-        known_names = [request.snapshot.name, *attempt.files.window_keys] if attempt and attempt.files else []
+        retrain = state.retrains.get(request.compute_id())
+        # Workers answer only under an assignment.
+        files = (
+            retrain.attempt.files if retrain and (attempt or retrain.attempt.state is RetrainState.RUNNING) else None
+        )
+        known_names = [request.snapshot.name, *files.window_keys] if files else []
         errors = []
         for marker in request.markers:
             try:

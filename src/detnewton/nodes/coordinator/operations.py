@@ -23,7 +23,10 @@ async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
     """
     request, retrain_id = command.request, command.request.compute_id()
     try:
-        listing = await term.lister.list_files(term.state, request, trusts_cache=retrain_id not in term.state.retrains)
+        if retrain_id in term.state.retrains:
+            listing = await term.lister.list_files(term.state, request, trusts_cache=False)
+        else:
+            listing = await term.lister.list_new_request(term.state, request)
         command = replace(command, listing=identify_files(listing))
     except DataUnavailableError as error:
         if isinstance(error, FirstSnapshotAbsentError):  # Otherwise its first file would count as all of it.
