@@ -24,9 +24,10 @@ def run_problem(arguments, seed):
     names = ["none", absences[seed // 25 % len(absences)]] if schedule == "all" else [schedule]
     try:
         if arguments.l1:
-            comparisons = list(compare_lasso(problem, arguments.l1))
+            comparisons = list(compare_lasso(problem, arguments.l1, arguments.memory_share))
         else:
-            comparisons = [item for name in names for item in compare_problem(problem, name, curvature=curvature)]
+            options = {"curvature": curvature, "memory_share": arguments.memory_share}
+            comparisons = [item for name in names for item in compare_problem(problem, name, **options)]
     except Exception:
         comparisons = [Comparison(f"seed {seed}: {traceback.format_exc()}", ["exception"])]
     return sorted(problem.tags), comparisons
@@ -40,6 +41,7 @@ def main():
     parser.add_argument("--schedule", choices=[*SCHEDULES, "all"], default="all", help="all: none, and one other")
     parser.add_argument("--curvature", default="auto")
     parser.add_argument("--l1", type=float, default=0.0, help="check the elastic net instead, without absences")
+    parser.add_argument("--memory-share", type=float, help="summarize every split, keeping this share of its rows")
     parser.add_argument("--exclude-tags", nargs="+", default=[], help="kinds of difficult data to leave out")
     arguments = parser.parse_args()
     run_seed = partial(run_problem, arguments)

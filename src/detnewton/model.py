@@ -8,7 +8,7 @@ import os
 from collections import Counter
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
@@ -61,6 +61,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     offset_column: str | None = None
     gap_bound: float | None = None
     """Verified upper bound on (objective - optimum) / optimum; set when `converged` is true."""
+    convergence_check: Literal["exact", "sampled"] | msgspec.UnsetType = msgspec.UNSET
+    """Whether `gap_bound` is from the gradient of every row, or from summaries. Unset before release 0.5.0."""
     standard_errors: list[float | None] | None = None
     """One for each coefficient; an entry is None if the data does not determine it."""
     intercept_standard_error: float | None = None

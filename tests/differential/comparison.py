@@ -16,6 +16,7 @@ from tests.differential.plain_lasso import compute_lasso_gap
 from tests.differential.plain_newton import GAP_TOLERANCE, compute_gap, solve_newton
 from tests.differential.representability import check_representability
 from tests.optimizer.driver import Driver, Shard, describe_rounds
+from tests.optimizer.summarizing_workers import list_checks
 
 LOSS_ROUNDING = 1e-10
 """The loss is computed in float64, with coefficients that may cancel."""
@@ -36,16 +37,16 @@ class Comparison:
     delay_count: int = 0
 
 
-def compare_problem(problem, schedule="none", **settings):
+def compare_problem(problem, schedule="none", memory_share=None, **settings):
     """Yield a `Comparison` for each hour. Both solvers start from the last converged model."""
-    driver = Driver()
+    driver = Driver(memory_share=memory_share)
     for index, hour in enumerate(problem.hours):
         yield _compare_hour(driver, hour, schedule, problem.seed, f"seed {problem.seed}, hour {index}", settings)
 
 
-def compare_lasso(problem, l1):
+def compare_lasso(problem, l1, memory_share=None):
     """Yield a `Comparison` for each hour. Odd seeds have no L2 penalty. Every unconverged retrain is a violation."""
-    driver, l2 = Driver(), problem.l2 * (problem.seed % 2 == 0)
+    driver, l2 = Driver(memory_share=memory_share), problem.l2 * (problem.seed % 2 == 0)
     for index, hour in enumerate(problem.hours):
         subject = f"seed {problem.seed}, hour {index}, l2 = {l2}"
         try:
@@ -98,12 +99,19 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
     losses = [update.loss for update in result.updates if update.loss is not None]
     if any(later > earlier * (1 + LOSS_ROUNDING) for earlier, later in pairwise(losses)):
         violations.append("objective_rise")
+    for point, bound in list_checks(result) if optimum.converged else ():
+        if (
+            bound < 1
+            and compute_gap(hour.shards, hour.l2, point[:-1], point[-1], optimum) > bound + GAP_TOLERANCE / 100
+        ):
+            violations.append("wrong_convergence")
     if model.converged:
         gap = compute_gap(hour.shards, hour.l2, model.coefficients, model.intercept, optimum)
         if optimum.converged and _is_bound_false(hour, model, gap):
             violations.append("wrong_convergence")
             failure = f"gap {gap:.3g}, bound {model.gap_bound:.3g}"
-        if schedule == "none" and plain.converged and model.round_count > _get_round_limit(result, plain, start):
+        has_round_limit = schedule == "none" and not result.rounds[0].state.summary_phase
+        if has_round_limit and plain.converged and model.round_count > _get_round_limit(result, plain, start):
             violations.append("round_count")
     elif optimum.converged and _is_representable(hour, optimum) and _is_attained(hour, optimum):
         is_scorable = _compute_scoring_error(hour, optimum.coefficients, optimum.intercept) < GAP_TOLERANCE / 10

@@ -20,6 +20,7 @@ from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import ContributionLayout, is_bounded
 from detnewton.optimizer.update import apply_round
+from tests.optimizer.summarizing_workers import SummarizingWorkers
 
 
 @dataclass
@@ -51,6 +52,7 @@ class Result:
     """The rounds that waited for a worker which would have been absent."""
     model: Model | None = None
     renewal: RoundLog | None = None
+    read_count: int = 1
 
     @property
     def updates(self):
@@ -64,7 +66,9 @@ class Result:
 class Driver:
     """Runs consecutive hours, with one worker and one split for each shard."""
 
-    def __init__(self, *, thread_count=1, should_verify=True):
+    def __init__(self, *, thread_count=1, should_verify=True, memory_share=None, seed=0):
+        """With `memory_share`, each worker holds only that share of its rows, and summarizes all of them."""
+        self._memory_share, self._seed = memory_share, seed
         limit_blas_threads()
         self.published = None
         self._state = self._reference = None
@@ -87,6 +91,9 @@ class Driver:
             previous=self._state,
         )
         reference, result = self._reference if state.reference_digest else None, Result()
+        if self._memory_share:
+            self._workers = SummarizingWorkers(splits, self._thread_count, shards, self._memory_share, self._seed)
+            state, reference = self._workers.run_pilot(state, reference)
         while not result.rounds or not (result.updates[-1].failure or result.updates[-1].gap_bound is not None):
             absent = set(find_absent(state.round_count + 1))
             result.delay_count += bool(absent) and state.plan.is_awaited
@@ -100,6 +107,8 @@ class Driver:
                 result.renewal = self._run_round(renewal, reference, set(find_absent(state.round_count + 1)))
                 update = result.renewal.update
             self.published, self._state, self._reference = result.model, update.state, update.reference
+        if self._memory_share:
+            result.read_count = max(self._workers.read_counts)
         return result
 
     def _run_round(self, state, reference, absent):
@@ -126,7 +135,8 @@ def describe_rounds(result):
     parts = []
     for entry in result.rounds:
         letter = letters[entry.state.plan.kind]
+        prefix = entry.state.summary_phase.source[0] + "-" if entry.state.summary_phase else ""
         parts.append(
-            f"{letter.upper() if entry.state.plan.is_hessian_new else letter}:{entry.update.gap_estimate or 0:.0e}"
+            f"{prefix}{letter.upper() if entry.state.plan.is_hessian_new else letter}:{entry.update.gap_estimate or 0:.0e}"
         )
     return " ".join(parts)

@@ -90,8 +90,7 @@ class HessianBuilder:
         def sum_rows(mask: np.ndarray) -> np.ndarray:
             rows = np.flatnonzero(mask)
             shares = factors[rows] / unit
-            sum_products = self._sum_products_in_kernel if self._transform is None else self._sum_products_in_blas
-            matrix, bounds = sum_products(block, rows, np.sqrt(shares))
+            matrix, bounds = self._sum_products(block, rows, np.sqrt(shares))
             is_candidate[rows] = ~(bounds <= self._leverage_limit * shares)
             matrix *= unit
             return matrix
@@ -109,6 +108,17 @@ class HessianBuilder:
         leverages = np.hstack([[], *(np.square(solve_lower(self._factor, panel)).sum(axis=0) for panel in panels)])
         is_high = leverages > self._leverage_limit
         return SliceHessian(matrix, surplus, inflation, leverages[is_high], factors[candidate_rows[is_high]])
+
+    @np.errstate(over="ignore", invalid="ignore")
+    def sum_outer_products(self, block: RowBlock, factors: np.ndarray) -> np.ndarray:
+        """Return the lower triangle of the sum of each row's outer product times its factor."""
+        unit = float(factors.max())
+        rows = np.flatnonzero(factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None))
+        return np.asarray(unit * self._sum_products(block, rows, np.sqrt(factors[rows] / unit))[0])
+
+    def _sum_products(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        sum_products = self._sum_products_in_kernel if self._transform is None else self._sum_products_in_blas
+        return sum_products(block, rows, factors)
 
     def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> tuple[np.ndarray, float]:
         """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest.

@@ -21,6 +21,7 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item], th
         pending: deque[Future[Result]] = deque()
         for item in items:
             pending.append(executor.submit(function, item))
+            del item  # `items` may wait for its memory.
             if len(pending) >= 2 * thread_count:
                 yield pending.popleft().result()
         while pending:

@@ -50,6 +50,13 @@ class RowBlock:
     offsets: np.ndarray
     held_out_rows: np.ndarray
     held_out_weights: np.ndarray
+    sampling_rates: np.ndarray | None = None
+    """Set in a sample. It had each row with the probability `min(1, rate)`, by which the weights are divided."""
+
+    def get_multiplicities(self, rows: np.ndarray) -> np.ndarray:
+        """Return the number of the file's rows that each of `rows` stands for."""
+        rates = np.ones(len(rows)) if self.sampling_rates is None else self.sampling_rates[rows].astype(np.float64)
+        return np.asarray(1 / np.where((rates > 0) & (rates < 1), rates, 1.0))
 
     def split_rows(self, target_row_count: int) -> list["RowBlock"]:
         """Return views of nearly equal size that cover the block."""
@@ -127,9 +134,9 @@ class RowBlockBuilder:
             error_columns=np.zeros(0, np.int64),
             shifts=np.zeros(feature_count),
             units=np.ones(feature_count),
-            labels=_pad_rows(labels, padded_count, np.uint8),
-            weights=_pad_rows(weights, padded_count, np.float64),
-            offsets=_pad_rows(offsets, padded_count, np.float64),
+            labels=pad_rows(labels, padded_count, np.uint8),
+            weights=pad_rows(weights, padded_count, np.float64),
+            offsets=pad_rows(offsets, padded_count, np.float64),
             held_out_rows=held_out_rows,
             held_out_weights=weights[held_out_rows].astype(np.float64),
         )
@@ -246,7 +253,7 @@ def _allocate_errors(column_count: int, row_count: int) -> np.ndarray:
     return allocate_buffer(4 * column_count * row_count).view(np.float32).reshape(column_count, row_count)
 
 
-def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
+def pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
     padded: np.ndarray = np.zeros(padded_count, dtype)
     padded[: len(values)] = values
     return padded

@@ -54,6 +54,8 @@ class RowSlice:
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
         self.segment_columns: list[SegmentColumn] = []
+        self.segment_offsets: np.ndarray | None = None
+        """In a sample: what makes its sums by segment exact at the anchor."""
 
     @cached_property
     def max_click_weight(self) -> float:
@@ -91,6 +93,11 @@ class SplitRows:
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
+
+    @property
+    def stored_row_count(self) -> int:
+        """In a summary, it is less than `row_count`."""
+        return sum(part.block.row_count for part in self.slices)
 
     def add_segment_column(self, column: SegmentColumn) -> None:
         for part, codes in self._divide_values(column.codes):

@@ -7,6 +7,7 @@ objective - optimum <= (m + (1 - m) log(1 - m)) / r**2, where m = r * sqrt(g @ i
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.summation import compute_dot
@@ -14,10 +15,12 @@ from detnewton.objective.penalty import LASSO_RIDGE
 from detnewton.optimizer.l1_slopes import choose_l1_slopes
 from detnewton.optimizer.local_hessian import SHARED_CURVATURE
 from detnewton.optimizer.missing_splits import estimate_value, sum_terms
+from detnewton.optimizer.precision import assess_rounding
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import Certificate, GradientRounding, Point
-from detnewton.optimizer.task import VACANT_SHARE, CurvatureField, Frame, Term
+from detnewton.optimizer.summaries.sampling_error import bound_sampling_error
+from detnewton.optimizer.task import VACANT_SHARE, CurvatureField, Frame, RowSource, SamplingField, Term
 
 GAP_TOLERANCE = 1e-8
 _MAX_MARGIN_CHANGE = 0.7
@@ -50,6 +53,12 @@ def build_certificate(
         floor_weight *= 1 - (pooled.rounding + pooled.solver.damping) / max(diagonal_floor, pooled.rounding)
         ratio = max(requested.solver.compute_floor(matrix), 1e-100)
         lost_weight, leverage = lost_weight / ratio, leverage / ratio
+        if responses.task.row_source is RowSource.CHECK_SAMPLES:
+            weight_sum = math.fsum(responses.weights)
+            error = bound_sampling_error(curvatures[:, len(CurvatureField) :], weight_sum, 1 / ratio)
+            floor_weight = weight_sum * error.lower_floor(max(0.0, floor_weight - lost_weight) / weight_sum)
+            lost_weight, leverage = 0.0, max(leverage, error.leverage)
+            rounding = replace(rounding, decrement=float(np.square(math.sqrt(rounding.decrement) + error.slope)))
     return Certificate(
         point=responses.task.hessian_point,
         frame=frame,
@@ -93,3 +102,14 @@ def bound_gap(model: CurvatureModel, point: Point) -> float:
     # The series of the bound is 1/2 + m/6 + m**2/12 + ..., and sums to 1 at m = 1.
     excess += float(decrement * (1 / 2 + margin_change / 6 + margin_change**2 / 3))
     return excess / (objective - excess) if margin_change <= _MAX_MARGIN_CHANGE and excess < objective else math.inf
+
+
+def bound_sampled_gap(model: CurvatureModel, point: Point, responses: Responses) -> float:
+    """Return `bound_gap` for a round on the check samples, which has evaluated `point`."""
+    assert responses.task.frame is not None
+    pooled = model.replace_hessians(responses.average_hessians(model.frame))
+    rounding, _ = assess_rounding(pooled, None, responses.effective_row_count)
+    certificate = build_certificate(responses, model.change_frame(responses.task.frame), pooled, rounding)
+    sums = sum_terms(point)
+    sums[Term.LOSS] -= responses.stack_curvatures()[:, len(CurvatureField) + SamplingField.SAMPLED_LOSS].sum()
+    return bound_gap(pooled, replace(point, sums={"": sums}, certificate=certificate))

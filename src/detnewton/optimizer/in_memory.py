@@ -13,7 +13,7 @@ from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import Response, RoundInputs
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.task import Contribution
+from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 
 
@@ -31,6 +31,10 @@ class InMemoryWorkers:
         threads_per_worker = min(math.ceil(thread_count / len(splits)), max(len(split.chunks) for split in splits))
         self._steps = [WorkerStep(f"worker-{i:04}", split.site, threads_per_worker) for i, split in enumerate(splits)]
 
+    def select_chunks(self, index: int, task: RoundTask, reference: Reference | None) -> list[SplitRows]:
+        """Return the rows with which worker `index` answers `task`."""
+        return self._splits[index].chunks
+
     def collect_inputs(
         self, state: OptimizerState, reference: Reference | None, absent_splits: Collection[int] = ()
     ) -> RoundInputs:
@@ -38,9 +42,9 @@ class InMemoryWorkers:
         task, reference_blob = build_task(state), encode_value(reference) if reference else None
 
         def evaluate_split(index: int) -> tuple[Contribution, np.ndarray | None]:
-            chunks = self._splits[index].chunks
+            chunks = self.select_chunks(index, task, reference)
             rows = (WeightedRows(index, chunk, 1.0) for chunk in chunks)
-            return self._steps[index].evaluate(task, reference_blob, 0, sum(c.row_count for c in chunks), rows)
+            return self._steps[index].evaluate(task, reference_blob, 0, sum(c.stored_row_count for c in chunks), rows)
 
         indices = [index for index in range(len(self._splits)) if index not in absent_splits]
         answers = map_in_threads(evaluate_split, indices, self._concurrent_count)

@@ -111,8 +111,9 @@ def sum_losses(
     labels, weights = block.labels[sample.rows], decay * block.weights[sample.rows]
     distances = training_margins[:candidate_count] - center
     totals = weights * sample.multiplicities
+    counts = block.get_multiplicities(sample.rows)  # The model was fitted to all the rows that a summary stands for.
     return LossSums(
-        {age: _sum_fields(training_margins, labels, weights, sample.multiplicities)},
+        {age: _sum_fields(training_margins, labels, weights / counts, sample.multiplicities * counts)},
         _sum_fields(held_out_margins, block.labels[block.held_out_rows], decay * block.held_out_weights, 1.0),
         _sum_histograms(distances, labels, totals),
         _sum_divergences(training_margins, totals, candidate_count),

@@ -37,6 +37,18 @@ def complete_sums(state: OptimizerState, frame: Frame, responses: Responses) -> 
     return points
 
 
+def replace_losses(base: Point, frame: Frame, responses: Responses) -> Point:
+    """Return `base` with the mean loss that this round has measured there.
+
+    A summary that was replaced since the last round shifts the loss by more than a late step lowers it.
+    """
+    total = add_terms(np.array(list(responses.sum_group_terms(frame, len(responses.task.candidates)).values())))
+    sums = {group: values.copy() for group, values in base.sums.items()}
+    for values in sums.values():
+        values[Term.LOSS] = values[Term.WEIGHT] * (total[Term.LOSS] / total[Term.WEIGHT])
+    return replace(base, sums=sums)
+
+
 def build_candidate(
     state: OptimizerState, frame: Frame, responses: Responses, index: int
 ) -> tuple[Point, SecantPair | None]:

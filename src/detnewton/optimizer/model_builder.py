@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.model import Model
@@ -27,6 +28,7 @@ def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any
         pooled_round_count=state.pooled_round_count,
         offset_column=settings.offset,
         gap_bound=convert_scalar(update.gap_bound),
+        convergence_check=UNSET if update.gap_bound is None else "sampled" if update.is_sampled else "exact",
         label=settings.label,
         l1=settings.l1,
         standardize=settings.standardize,

@@ -2,12 +2,14 @@
 
 import math
 
+from msgspec import UNSET, UnsetType
+
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.task import PendingPoint, RoundTask
+from detnewton.optimizer.task import PendingPoint, RoundTask, RowSource, SummaryQuery
 
 EXACT_REJECTION_COUNT = 2
 """From this many rejected steps on, the retrain is damped Newton on the pooled Hessian of every row."""
@@ -20,8 +22,13 @@ def compute_score_center(moments: ColumnMoments) -> float:
 
 def build_task(state: OptimizerState) -> RoundTask:
     plan, settings = state.plan, state.settings
+    query: SummaryQuery | UnsetType = UNSET
+    if phase := state.summary_phase:
+        query = SummaryQuery(phase.source, settings.window, None if state.frame else phase.frame)
     if state.frame is None or state.moments is None:
-        return RoundTask(kind=plan.kind, candidates=plan.candidates, snapshot_query=state.snapshot_query)
+        return RoundTask(
+            kind=plan.kind, candidates=plan.candidates, snapshot_query=state.snapshot_query, summary_query=query
+        )
     has_score_ages = bool(state.snapshot_query and state.snapshot_query.score_ages)
     is_scored = (
         settings.gate or settings.holdout_fraction > 0 or has_score_ages
@@ -39,7 +46,8 @@ def build_task(state: OptimizerState) -> RoundTask:
         hessian_point=plan.candidates[0] if plan.is_hessian_new else state.hessian_point,
         is_hessian_new=plan.is_hessian_new,
         is_sampled=state.rejected_step_count < EXACT_REJECTION_COUNT
-        and not (settings.standard_errors and state.awaits_all),
+        and not (settings.standard_errors and (state.awaits_all or (phase and phase.source is RowSource.FILES)))
+        and not (phase and phase.source is RowSource.CHECK_SAMPLES),
         is_coarse=plan.is_coarse,
         hessian_senders=plan.hessian_senders,
         targets=plan.targets,
@@ -50,4 +58,5 @@ def build_task(state: OptimizerState) -> RoundTask:
         snapshot_query=state.snapshot_query,
         added_offset=state.added_offset,
         scoring_query=plan.scoring_query,
+        summary_query=query,
     )

@@ -21,6 +21,8 @@ class Convergence(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     parameter_count: float = 0.0
     """The effective number, after the penalty's shrinkage."""
     standard_errors: np.ndarray | None = None
+    is_sampled: bool = False
+    """The bound rests on the check samples of summaries."""
 
 
 def summarize_optimum(state: OptimizerState, model: CurvatureModel, optimum: Point, gap_bound: float) -> Convergence:

@@ -66,15 +66,28 @@ def sum_segments(part: RowSlice, moments: ColumnMoments, adds_moments: bool, mod
         values[1:, field] = sums.products[columns] + sums.residual * block.shifts[columns]
     names = [name for column in part.segment_columns for name in column.names]
     if names:
-        terms = np.zeros((len(SegmentField), block.row_count))
-        terms[SegmentField.WEIGHT], terms[SegmentField.CLICK_WEIGHT] = 1, block.labels[: block.row_count]
-        for field, sums in enumerate(models, SegmentField.BASE_RESIDUAL):
-            terms[field] = (1 + np.tanh(sums.margins[: block.row_count] / 2)) / 2 - terms[SegmentField.CLICK_WEIGHT]
-        terms *= block.weights[: block.row_count]
-        for column in part.segment_columns:
-            totals = np.transpose([np.bincount(column.codes, row, len(column.names) + 1) for row in terms])
-            values = np.vstack([values, totals[:-1]])
+        values = np.vstack([values, sum_named_segments(part, models)])
     return SegmentSums(1.0, part.max_click_weight, columns.astype(np.float32), names, values.ravel())
+
+
+def sum_named_segments(part: RowSlice, models: list[SliceSums]) -> np.ndarray:
+    """Return the `SegmentField` values of each value of the `segments` columns."""
+    block = part.block
+    terms = np.zeros((len(SegmentField), block.row_count))
+    terms[SegmentField.WEIGHT], terms[SegmentField.CLICK_WEIGHT] = 1, block.labels[: block.row_count]
+    for field, sums in enumerate(models, SegmentField.BASE_RESIDUAL):
+        terms[field] = (1 + np.tanh(sums.margins[: block.row_count] / 2)) / 2 - terms[SegmentField.CLICK_WEIGHT]
+    terms *= block.weights[: block.row_count]
+    values = np.vstack(
+        [
+            np.transpose([np.bincount(column.codes, row, len(column.names) + 1)[:-1] for row in terms])
+            for column in part.segment_columns
+        ]
+    )
+    if part.segment_offsets is not None:
+        fields = slice(SegmentField.BASE_RESIDUAL + len(models))
+        values[:, fields] += part.segment_offsets[:, fields]
+    return values
 
 
 def combine_segments(parts: list[SegmentSums]) -> SegmentSums:

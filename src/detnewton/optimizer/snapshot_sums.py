@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from operator import itemgetter
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -175,6 +175,21 @@ def _encode_columns(parts: list[_ColumnPart]) -> ColumnSums:
     )
 
 
+class ColumnSample(NamedTuple):
+    """What a summary keeps of evenly drawn cells, since its own samples prefer extreme ones."""
+
+    magnitude_sums: np.ndarray
+    modes: list[ColumnModes]
+
+    @property
+    def byte_count(self) -> int:
+        return self.magnitude_sums.nbytes + sum(item.entries.nbytes for item in self.modes)
+
+
+def sample_columns(rows: SplitRows) -> ColumnSample:
+    return ColumnSample(_sum_magnitudes(rows), sample_repeated_values(rows, _MODE_SAMPLE_COUNT // 4))
+
+
 class SnapshotAccumulator:
     """Builds one part's `SnapshotSums`. Any thread may add rows, in any order of the splits."""
 
@@ -199,11 +214,14 @@ class SnapshotAccumulator:
         self._mode_parts: list[tuple[int, int, ColumnModes]] = []
         self._segment_parts: list[tuple[int, tuple[int, int], SegmentSums]] = []
 
-    def add_columns(self, age: int, split_index: int, rows: SplitRows) -> None:
+    def add_columns(self, age: int, split_index: int, rows: SplitRows, sample: ColumnSample | None = None) -> None:
+        """`sample` is set if `rows` is a summary."""
         if age in self._column_ages and rows.moments.weight_sum > 0:
-            self._column_parts.append((age, split_index, (rows.moments, _sum_magnitudes(rows), rows.absent_column)))
+            magnitudes = sample.magnitude_sums if sample else _sum_magnitudes(rows)
+            self._column_parts.append((age, split_index, (rows.moments, magnitudes, rows.absent_column)))
         if age in self._score_ages and age in self._detailed_ages:
-            parts = sample_repeated_values(rows, math.ceil(self._mode_sample_share * rows.row_count))
+            sample_count = math.ceil(self._mode_sample_share * rows.row_count)
+            parts = sample.modes if sample else sample_repeated_values(rows, sample_count)
             self._mode_parts += [(age, split_index, part) for part in parts]
 
     def add_segments(

@@ -19,7 +19,7 @@ from detnewton.optimizer.pooling_criteria import find_disparity
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import OptimizerState, Plan
-from detnewton.optimizer.task import VACANT_SHARE, Frame
+from detnewton.optimizer.task import VACANT_SHARE, Frame, RowSource
 
 MAX_COEFFICIENT = 1e60
 """With the largest cell and weight, the loss of such a model is still finite."""
@@ -60,8 +60,8 @@ def change_splits(state: OptimizerState, added: list[int], removed: list[int]) -
     """Change the splits that the objective includes. A sum stays valid only if it lacks all of them."""
     if state.frame is None or not (added or removed):
         return state
-    start = state.points[0]
-    if not start.is_start or start.is_complete or not set(removed) <= set(start.missing_splits):
+    start = state.points[0] if state.points else None
+    if not (start and start.is_start) or start.is_complete or not set(removed) <= set(start.missing_splits):
         return restart_optimizer(state, "the included splits have changed")
     points = [
         replace(point, missing_splits=sorted(set(point.missing_splits).difference(removed).union(added)))
@@ -73,8 +73,14 @@ def change_splits(state: OptimizerState, added: list[int], removed: list[int]) -
 def restart_optimizer(
     state: OptimizerState, reason: str, *, awaits_all: bool = False, is_cold: bool = False
 ) -> OptimizerState:
-    """Return to a starting round, at the best point so far or else at 0. Only the reference survives."""
-    point = np.zeros(len(state.feature_names) + 1) if is_cold else (state.accepted or state.points[0]).coefficients
+    """Return to a starting round, at the best point so far or else at 0. The reference and summaries survive."""
+    point = state.plan.candidates[0]
+    if state.points:
+        point = (state.accepted or state.points[0]).coefficients
+    point, phase = np.zeros_like(point) if is_cold else point, state.summary_phase
+    if phase:
+        source = phase.source if phase.source is RowSource.PILOT else RowSource.SUMMARIES
+        phase = replace(phase, source=source, exact_point=None, frame=state.frame or phase.frame)
     return OptimizerState(
         settings=state.settings,
         feature_names=state.feature_names,
@@ -92,6 +98,7 @@ def restart_optimizer(
         pooled_round_count=state.pooled_round_count,
         reference_digest=state.reference_digest,
         awaits_all=awaits_all,
+        summary_phase=phase,
     )
 
 
@@ -103,15 +110,24 @@ def discard_carried_state(state: OptimizerState, loss: float | None) -> Optimize
         discards_reference=True,
         known_objective=loss,
         abandoned_round_count=state.round_count,
+        summary_phase=UNSET,
     )
 
 
 def plan_renewal(state: OptimizerState) -> OptimizerState | None:
-    """Return the state that asks for the Hessians which the workers hold, unless the reference already has them."""
-    if state.has_pooled or not get_method(state.settings).may_pool or state.accepted is None:
+    """Return the state that asks for the Hessians which the workers hold, unless the reference already has them.
+
+    Workers with summaries are always asked, because they refresh those at the point of a renewal.
+    """
+    if not get_method(state.settings).may_pool or (accepted := state.accepted) is None:
         return None
-    plan = Plan(kind=RoundKind.RENEWAL, reason="the next retrain's reference", candidates=[state.accepted.coefficients])
-    return replace(state, plan=plan, points=[state.accepted])
+    if phase := state.summary_phase:
+        phase = replace(phase, source=RowSource.SUMMARIES)
+        state = replace(state, summary_phase=phase, hessian_point=accepted.coefficients)
+    elif state.has_pooled:
+        return None
+    plan = Plan(kind=RoundKind.RENEWAL, reason="the next retrain's reference", candidates=[accepted.coefficients])
+    return replace(state, plan=plan, points=[accepted])
 
 
 def build_frame(

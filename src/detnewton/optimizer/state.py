@@ -8,7 +8,7 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.snapshot_sums import AddedOffset, SnapshotQuery
-from detnewton.optimizer.task import Frame
+from detnewton.optimizer.task import Frame, RowSource
 
 
 class GradientRounding(msgspec.Struct, frozen=True, eq=False):
@@ -80,6 +80,22 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     scoring_query: ScoringQuery | msgspec.UnsetType = msgspec.UNSET
 
 
+class SummaryPhase(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """Set while summaries may stand in for splits."""
+
+    source: RowSource
+    """Of the next round."""
+    anchor: np.ndarray
+    """Where the files were last read."""
+    anchor_round: int = 1
+    anchor_gap: float = 1e300
+    """The estimate there, if it came from every row."""
+    exact_point: Point | None = None
+    """The best point whose sums are of every row."""
+    frame: Frame | None = None
+    """As in `SummaryQuery`."""
+
+
 class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     settings: TrainingSettings
     feature_names: list[str]
@@ -138,3 +154,4 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The scoring rounds whose result was over half of the tolerance."""
     has_borderline_scoring_error: bool | msgspec.UnsetType = msgspec.UNSET
     """One of those results, also before a restart, was so near the tolerance that other last bits may meet it."""
+    summary_phase: SummaryPhase | msgspec.UnsetType = msgspec.UNSET

@@ -65,6 +65,40 @@ class CurvatureField(enum.IntEnum):
     """The mean of curvature times leverage that the rows beyond LEVERAGE hold."""
 
 
+class SamplingField(enum.IntEnum):
+    """They follow the `CurvatureField` values in a check. Each holds along any step of length 1 in the reference."""
+
+    VARIANCE = 0
+    """Of the summed slope, as estimated from the check samples."""
+    MAX_SLOPE = 1
+    MAX_CURVATURE = 2
+    MAX_LEVERAGE = 3
+    """These three are the `RowLimits`."""
+    SAMPLED_LOSS = 4
+    """The most by which the samples raise the loss above its tangent at the anchors, which is a lower bound."""
+
+
+class RowSource(enum.StrEnum):
+    """What a worker evaluates in place of the rows that do not fit in its memory."""
+
+    PILOT = "pilot"
+    """Nothing: it reads no more than fits."""
+    SUMMARIES = "summaries"
+    """It reads the splits that have none, and summarizes them at the first candidate."""
+    CHECK_SAMPLES = "check_samples"
+    """The summaries with their second sample, which has no part in any step."""
+    FILES = "files"
+    """It reads them again, and replaces their summaries."""
+
+
+class SummaryQuery(msgspec.Struct, frozen=True, eq=False):
+    source: RowSource
+    window: int
+    """The setting. A snapshot that is about to leave the window needs no refresh."""
+    frame: "Frame | None" = None
+    """That of the reference, in a starting round."""
+
+
 class PendingPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """An earlier point whose sums lack `missing_splits`."""
 
@@ -125,6 +159,12 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     added_offset: AddedOffset | msgspec.UnsetType = msgspec.UNSET
     scoring_query: ScoringQuery | msgspec.UnsetType = msgspec.UNSET
     """Only in a round without a new Hessian."""
+    summary_query: SummaryQuery | msgspec.UnsetType = msgspec.UNSET
+    """Without it, every row is evaluated."""
+
+    @property
+    def row_source(self) -> RowSource | None:
+        return self.summary_query.source if self.summary_query else None
 
     @property
     def score_bins(self) -> MarginBins:
@@ -178,6 +218,7 @@ class ContributionLayout:
         scored_count = len(task.candidates) + (task.current_point is not None)
         has_steps = task.kind is RoundKind.DETERMINANTAL and not is_supplement
         curvature_count = len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement))
+        curvature_count += len(SamplingField) * (task.row_source is RowSource.CHECK_SAMPLES)
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),

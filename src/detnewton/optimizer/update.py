@@ -21,7 +21,7 @@ from detnewton.optimizer.quantization import add_random_shifts, build_shift_quer
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
-from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
+from detnewton.optimizer.result import MIN_OBJECTIVE, Convergence, find_failure, summarize_optimum
 from detnewton.optimizer.scoring_error import (
     ScoringQuery,
     bound_measured_change,
@@ -39,7 +39,8 @@ from detnewton.optimizer.step import (
     compute_step,
     compute_total_change,
 )
-from detnewton.optimizer.task import Term
+from detnewton.optimizer.summaries import phase
+from detnewton.optimizer.task import RowSource, Term
 from detnewton.optimizer.tempering import choose_exponents
 
 _PAIR_COUNT = 4
@@ -63,7 +64,9 @@ class Update(Convergence, frozen=True, kw_only=True, eq=False):
     coefficients: np.ndarray
     intercept: float
     loss: float | None
-    """The exact objective of the accepted point. None while absent splits leave the round's own point incomplete."""
+    """The exact objective of the accepted point. None if the round's own point is incomplete, or on summaries."""
+    objective_estimate: float
+    """That to which `gap_estimate` is relative, in a round with a step."""
     gap_estimate: float | None
     weights: WeightDiagnostics | None
     failure: str | None
@@ -94,6 +97,8 @@ class _RoundUpdate:
         self._is_penalized = state.settings.l2 + state.settings.l1 > 0
         self._is_beyond_precision = False
         self._gap_estimate: float | None = None
+        self._objective_estimate = 0.0
+        self._is_approximate = self._task.row_source in (RowSource.PILOT, RowSource.SUMMARIES)
         self._diagnostics: WeightDiagnostics | None = None
 
     def compute_update(self) -> Update:
@@ -105,6 +110,8 @@ class _RoundUpdate:
             pooled_round_count=self._state.pooled_round_count + (self._task.kind is RoundKind.POOLED),
         )
         was_rejected = self._add_point()
+        if self._task.row_source is RowSource.CHECK_SAMPLES:
+            return self._check_samples()
         if start.has_unsafe_origin(self._frame.basis, self._moments):
             origin = self._state.accepted or self._state.points[0]
             self._state = start.restart_optimizer(self._state, "late splits need other origins", awaits_all=True)
@@ -136,6 +143,9 @@ class _RoundUpdate:
         """Complete the pending sums, and append the best candidate. Return True if the step was rejected."""
         state, lengths = self._state, self._state.plan.lengths
         points = missing_splits.complete_sums(self._parent, self._frame, self._responses)
+        if self._is_approximate and lengths and not self._responses.inputs.absent_splits:
+            points = [missing_splits.replace_losses(points[-1], self._frame, self._responses)]
+            self._update_state(accepted=points[0])
         if (selection := select_candidate(self._parent, self._frame, points, self._responses)) is None:
             self._update_state(points=points)
             return bool(lengths)
@@ -153,6 +163,16 @@ class _RoundUpdate:
             self._update_state(movement_rate=float(base[:, Term.MOVEMENT].max()) / math.sqrt(max(curvature, 1e-100)))
         return False
 
+    def _check_samples(self) -> Update:
+        """Only the verdict leaves this round, so that later points do not depend on the check samples either."""
+        (point,) = self._state.points
+        gap_bound = convergence.bound_sampled_gap(self._model, point, self._responses) + self._bound_worst_case(point)
+        if gap_bound <= GAP_TOLERANCE:
+            self._update_state(accepted=point)
+            return self._finish_at(point, gap_bound)
+        self._state = phase.plan_read(self._state, f"the check samples bound the gap only by {gap_bound:.2g}")
+        return self._stay_at(point)
+
     def _accept_points(self, points: list[Point]) -> Update | None:
         """Accept each complete point that lowers the objective. Return the final update if one is verified."""
         for point in (point for point in points if point.is_complete):
@@ -160,7 +180,7 @@ class _RoundUpdate:
             if (accepted := self._state.accepted) and compare_points(self._frame, [point], [accepted]) > 0:
                 continue
             self._update_state(accepted=point)
-            gap_bound = convergence.bound_gap(self._model, point)
+            gap_bound = math.inf if self._is_approximate else convergence.bound_gap(self._model, point)
             if gap_bound > GAP_TOLERANCE:
                 continue
             scoring_error = point.scoring_error
@@ -269,7 +289,8 @@ class _RoundUpdate:
                     self._change_basis()
                 return self._stay_at(optimum)
         self._state, self._gap_estimate = state, gap_bound
-        return self._stay_at(optimum, summarize_optimum(state, self._model, optimum, gap_bound))
+        result = summarize_optimum(state, self._model, optimum, gap_bound)
+        return self._stay_at(optimum, replace(result, is_sampled=task.row_source is RowSource.CHECK_SAMPLES))
 
     def _take_hessians(self) -> None:
         """Let the round's Hessians replace the reference where that is of use, and record what they prove."""
@@ -394,6 +415,8 @@ class _RoundUpdate:
     def _compute_loss(self) -> float | None:
         """Return the lowest exact objective so far."""
         accepted, known = self._state.accepted, self._state.known_objective
+        if self._is_approximate and self._task.kind is not RoundKind.RENEWAL and self._parent.summary_phase:
+            accepted = self._parent.summary_phase.exact_point
         if accepted is None:
             return known
         return min(self._compute_objective(accepted), known or math.inf)
@@ -438,7 +461,7 @@ class _RoundUpdate:
             )
             estimate = line_search.assess_step(quadratic, point.coefficients, value, step, False)
         self._update_state(has_deferred_average=defers_average)
-        self._gap_estimate = estimate.gap_estimate
+        self._gap_estimate, self._objective_estimate = estimate.gap_estimate, estimate.objective
         self._state, shift = planning.plan_step(self._state, estimate, self._responses, was_rejected, changes_basis)
         self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
         self._step = step if self._decision.length else self._step
@@ -493,14 +516,27 @@ class _RoundUpdate:
         self._decide(origin_round=origin.round_number)
         return self._build_update(origin.coefficients, result)
 
+    def _choose_rows(self) -> None:
+        """Decide whether the next round uses the summaries, their check samples or the files."""
+        state, has_step = self._state, self._objective_estimate != 0
+        if self._task.row_source is RowSource.FILES:
+            has_step = has_step and state.points[-1].round_number == state.round_count
+            self._state = phase.plan_after_read(state, self._gap_estimate if has_step else None)
+        elif self._task.row_source is RowSource.SUMMARIES and state.accepted is not None:
+            has_failed = state.max_length <= _BLOCKED_LENGTH or self._compute_objective(state.accepted) < MIN_OBJECTIVE
+            gap_estimate = self._gap_estimate if has_step and state.points[-1].is_complete else None
+            self._state = phase.plan_after_summaries(state, gap_estimate, has_failed)
+
     def _build_update(self, point: np.ndarray, result: Convergence | None = None) -> Update:
+        is_final = result is not None or self._task.kind is RoundKind.RENEWAL
+        if not is_final:
+            self._choose_rows()
         state, reference, blob, loss = self._state, self._model.reference, None, self._compute_loss()
         if reference is not self._parent_reference:
             blob = encode_value(reference) if reference else None
             state = replace(state, reference_digest=compute_digest(blob) if blob else None)
-        is_final = result is not None or self._task.kind is RoundKind.RENEWAL
         failure = None if is_final else find_failure(state, self._model, loss)
-        if failure and state.has_carried_state:
+        if failure and state.has_carried_state and self._task.row_source is not RowSource.PILOT:
             state, failure = start.discard_carried_state(state, loss), None
         return Update(
             **msgspec.structs.asdict(result or Convergence()),
@@ -510,7 +546,8 @@ class _RoundUpdate:
             step=StepRecord(frame=self._frame, decision=self._decision, step=self._step),
             coefficients=point[:-1],
             intercept=float(point[-1]),
-            loss=None if self._responses.inputs.absent_splits and not is_final else loss,
+            loss=None if (self._responses.inputs.absent_splits or self._is_approximate) and not is_final else loss,
+            objective_estimate=self._objective_estimate,
             gap_estimate=self._gap_estimate,
             weights=self._diagnostics,
             failure=failure,

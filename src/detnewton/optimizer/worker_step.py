@@ -7,8 +7,8 @@ from both, and the mean of the workers' targets is the exact gradient.
 """
 
 import dataclasses
-from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+import itertools
+from collections.abc import Iterable
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.split_rows import RowSlice, SliceSums, SplitRows
+from detnewton.numerics.split_rows import SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
@@ -29,7 +29,9 @@ from detnewton.optimizer.quantization import RowReservoir, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
-from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, Term, encode_moments
+from detnewton.optimizer.summaries.rows import SummarizedRows
+from detnewton.optimizer.summaries.sampling_error import SamplingErrorSum
+from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, RowSource, Term, encode_moments
 from detnewton.optimizer.validation import SliceScores, compute_scores, correct_margins, score_slice
 
 
@@ -43,11 +45,21 @@ class WeightedRows:
     """The request has corrections. Otherwise cached `rows` may have those of an earlier model in service."""
 
 
-_MarginConsumer = Callable[[np.ndarray, list[np.ndarray], list[np.ndarray], np.ndarray | None], None]
-_SumsConsumer = Callable[[list[SliceSums]], None]
-_SliceArguments = tuple[
-    RowSlice, np.ndarray | None, ColumnMoments, float, list[int], _MarginConsumer, _SumsConsumer, tuple[int, int]
-]
+class _SliceJob(NamedTuple):
+    item: WeightedRows
+    position: int
+    """Of the slice in `item.rows`."""
+    owed_indices: list[int]
+    """Of the pending points that lack its split."""
+
+
+class _Accumulators(NamedTuple):
+    """What the slices of one part add to, from any thread."""
+
+    snapshots: SnapshotAccumulator
+    reservoir: RowReservoir
+    hessian_sum: LocalHessianSum | None
+    error_sum: SamplingErrorSum | None
 
 
 class _SliceResult(NamedTuple):
@@ -89,20 +101,24 @@ class WorkerStep:
 
         `source_id` becomes the part number, and is equal only for equal `splits`. A supplement needs its own instance.
         """
-        model = hessian_sum = None
+        model = hessian_sum = error_sum = None
+        is_check = task.row_source is RowSource.CHECK_SAMPLES
         has_hessian = task.kind is not RoundKind.GRADIENT or task.is_hessian_new
         if task.frame and has_hessian and task.needs_curvature(is_supplement):
             model = self._update_model(task.frame, reference_blob)
             assert task.hessian_point is not None
-            key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, xxh3_128_digest(model.transform.data))
+            digest = xxh3_128_digest(model.transform.data)
+            key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, is_check, digest)
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
-            source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
+            source = (source_id, reference_blob, task.kind, task.row_source, task.frame.penalty.l2.tobytes())
             is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
-            if not is_usable or (task.is_hessian_new and source != self._hessian_source):
+            if is_check or not is_usable or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, task, row_count)
+                error_sum = SamplingErrorSum(model, hessian_sum.builder, task.candidates[0]) if is_check else None
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
         snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count, task.score_center)
-        terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
+        accumulators = _Accumulators(snapshots, RowReservoir(), hessian_sum, error_sum)
+        terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, accumulators)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
             self._hessian_key, self._hessian_source, self._solvers = key, source, {}
@@ -120,7 +136,7 @@ class WorkerStep:
             source_id,
             terms.ravel(),
             encode_moments(moments) if moments else np.zeros(0),
-            curvature,
+            np.append(curvature, error_sum.compute_fields()) if error_sum else curvature,
             steps,
             compute_scores(task, validation),
             is_supplement,
@@ -144,36 +160,32 @@ class WorkerStep:
         task: RoundTask,
         splits: Iterable[WeightedRows],
         row_count: int,
-        hessian_sum: LocalHessianSum | None,
-        snapshots: SnapshotAccumulator,
+        accumulators: _Accumulators,
     ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores], np.ndarray]:
         """The last result has the answer to `task.scoring_query`, or is empty."""
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
-        reservoir = RowReservoir()
+        snapshots, reservoir, hessian_sum, _ = accumulators
 
-        def list_slices() -> Iterator[_SliceArguments]:
-            for item in splits:
-                index, rows, decay, age = item.index, item.rows, item.decay, item.age
-                owed = [position for position, missing in enumerate(missing_splits) if index in missing]
-                owed_indices.update(owed)
-                if task.base is None or any(task.pending[position].is_start for position in owed):
-                    moment_parts.append((index, _apply_decay(rows.moments, decay)))
-                    snapshots.add_columns(age, index, rows)
-                slice_indices.extend([index] * len(rows.slices))
-                for position, part in enumerate(rows.slices):
-                    add_margins = partial(snapshots.add_margins, age, decay, index, part.block)
-                    add_sums = partial(snapshots.add_segments, age, index, rows, part)
-                    corrections = part.corrections if item.has_corrections else None
-                    yield part, corrections, rows.moments, decay, owed, add_margins, add_sums, (index, position)
+        def list_jobs(item: WeightedRows) -> list[_SliceJob]:
+            index, rows = item.index, item.rows
+            owed = [position for position, missing in enumerate(missing_splits) if index in missing]
+            owed_indices.update(owed)
+            if task.base is None or any(task.pending[position].is_start for position in owed):
+                moment_parts.append((index, _apply_decay(rows.moments, item.decay)))
+                column_sample = rows.column_sample if isinstance(rows, SummarizedRows) else None
+                snapshots.add_columns(item.age, index, rows, column_sample)
+            slice_indices.extend([index] * len(rows.slices))
+            return [_SliceJob(item, position, owed) for position in range(len(rows.slices))]
 
-        def evaluate_slice(item: _SliceArguments) -> _SliceResult:
-            return _evaluate_slice(task, *item, row_count, hessian_sum, reservoir)
+        def evaluate_slice(job: _SliceJob) -> _SliceResult:
+            return _evaluate_slice(task, job, row_count, accumulators)
 
-        results = []
-        for result in map_in_threads(evaluate_slice, list_slices(), self._thread_count):
+        # No variable refers to a finished chunk, whose memory the next one may need.
+        jobs, results = itertools.chain.from_iterable(map(list_jobs, splits)), []
+        for result in map_in_threads(evaluate_slice, jobs, self._thread_count):
             if hessian_sum is not None and result.hessian is not None:
                 hessian_sum.add_slice(result.hessian, result.decay)
             results.append(result._replace(hessian=None))
@@ -226,20 +238,13 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
     )
 
 
-def _evaluate_slice(
-    task: RoundTask,
-    part: RowSlice,
-    corrections: np.ndarray | None,
-    moments: ColumnMoments,
-    decay: float,
-    owed_indices: list[int],
-    add_margins: _MarginConsumer,
-    add_sums: _SumsConsumer,
-    seed: tuple[int, int],
-    row_count: int,
-    hessian_sum: LocalHessianSum | None,
-    reservoir: RowReservoir,
-) -> _SliceResult:
+def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulators: _Accumulators) -> _SliceResult:
+    (item, position, owed_indices), (snapshots, reservoir, hessian_sum, error_sum) = job, accumulators
+    rows, decay, seed = item.rows, item.decay, (item.index, position)
+    part = scored_part = rows.slices[position]
+    if error_sum and isinstance(rows, SummarizedRows):
+        part = rows.check_slice
+        error_sum.add_summary(rows, part.evaluate_points(task.candidates)[0].margins, decay)
     requests = {index: (point, task.hessian_point) for index, point in enumerate(task.points)}
     for index in owed_indices:
         requests[len(task.points) + index] = task.pending[index].coefficients, task.pending[index].hessian_point
@@ -253,15 +258,19 @@ def _evaluate_slice(
         terms[row, Term.GRADIENT : -1], terms[row, -1] = evaluation.products, evaluation.residual
     hessian = validation = None
     if hessian_sum is not None:
-        hessian = hessian_sum.builder.compute_hessian(part.block, evaluations[id(task.hessian_point)].margins, moments)
+        margins = evaluations[id(task.hessian_point)].margins
+        hessian = hessian_sum.builder.compute_hessian(part.block, margins, rows.moments)
     if task.score_center is not None:
-        candidates = [evaluations[id(point)].margins for point in task.candidates]
-        current = [] if task.current_point is None else [evaluations[id(task.current_point)].margins]
-        validation = score_slice(task, part.block, [*candidates, *current], corrections, decay, row_count)
+        scored = dict(zip(map(id, points), scored_part.evaluate_points(points), strict=True))
+        block, corrections = scored_part.block, scored_part.corrections if item.has_corrections else None
+        candidates = [scored[id(point)].margins for point in task.candidates]
+        current = [] if task.current_point is None else [scored[id(task.current_point)].margins]
+        validation = score_slice(task, block, [*candidates, *current], corrections, decay, row_count)
         if task.current_point is not None and corrections is not None:
-            current = [correct_margins(part.block, current[0], task.current_point, corrections)]
-        add_margins(evaluations[id(task.base)].margins, candidates, current, corrections)
-        add_sums([evaluations[id(point)] for point in (task.base, task.current_point) if point is not None])
+            current = [correct_margins(block, current[0], task.current_point, corrections)]
+        models = [scored[id(point)] for point in (task.base, task.current_point) if point is not None]
+        snapshots.add_margins(item.age, decay, item.index, block, models[0].margins, candidates, current, corrections)
+        snapshots.add_segments(item.age, item.index, rows, scored_part, models)
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins

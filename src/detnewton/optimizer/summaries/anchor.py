@@ -1,0 +1,54 @@
+"""The point at which a summary is exact, and the Hessian in which it measures its rows' leverage."""
+
+from functools import cached_property
+
+import numpy as np
+
+from detnewton.numerics.leverage import compute_leverages
+from detnewton.numerics.row_block import RowBlock
+from detnewton.optimizer.precision import is_ill_conditioned
+from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.task import RoundTask
+
+_MAX_FLOAT32_SHIFT = 100.0
+"""In deviations from a column's centre. Beyond it, a block's shift may cancel with its stored cells."""
+
+
+class Anchor:
+    """The summaries of one request share it. Any thread may use it."""
+
+    def __init__(self, point: np.ndarray, model: CurvatureModel) -> None:
+        self.point = point
+        self.mean_curvature = model.frame.mean_curvature
+        self._basis = model.frame.basis
+        self._whitening = model.compute_whitening()
+        self._coloring = model.restore_gradient(model.solver.factor)
+        """The inverse of `_whitening`."""
+        self._is_precise = model.is_precise or is_ill_conditioned(model)
+
+    @cached_property
+    def byte_count(self) -> int:
+        return self._whitening.nbytes + self._coloring.nbytes
+
+    def compute_leverages(self, block: RowBlock) -> np.ndarray:
+        basis = self._basis
+        is_shifted = bool((np.abs(block.shifts - basis.centers) > _MAX_FLOAT32_SHIFT * basis.scales).any())
+        return compute_leverages(block, self._whitening, basis.origins, self._is_precise or is_shifted)
+
+    def measure_distance(self, point: np.ndarray) -> float:
+        """Return the largest change of a margin from the anchor to `point`, for a leverage of 1."""
+        return float(np.linalg.norm(self._basis.subtract_points(point, self.point) @ self._coloring))
+
+    def bound_leverage_ratio(self, model: CurvatureModel) -> float:
+        """Return the largest factor by which a row's leverage in `model` can exceed that in this anchor."""
+        coloring = self._coloring.copy()
+        coloring[:-1] += np.outer(self._basis.origins - model.frame.basis.origins, coloring[-1])
+        conversion = model.compute_whitening() @ coloring
+        gram = conversion @ conversion.T
+        return float(np.linalg.eigvalsh(gram)[-1]) if np.isfinite(gram).all() else np.inf
+
+
+def build_anchor(task: RoundTask, reference: Reference | None) -> Anchor | None:
+    """Return None without a reference, because a sample that ignores leverage diverges."""
+    frame = task.frame or (task.summary_query.frame if task.summary_query else None)
+    return Anchor(task.candidates[0], CurvatureModel(frame, reference)) if frame and reference else None

@@ -1,0 +1,130 @@
+"""The summary of one chunk: which rows its two samples keep, and what the other rows can contribute at most."""
+
+import copy
+import itertools
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from detnewton.numerics.leverage import MAX_LEVERAGE
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.split_rows import RowSlice, SplitRows
+from detnewton.optimizer.snapshot_sums import sample_columns
+from detnewton.optimizer.summaries.anchor import Anchor
+from detnewton.optimizer.summaries.sample import SampleSlice, expand_held_out_weights
+
+MAX_SHARE = 0.5
+"""Of a chunk's rows, in both samples together."""
+_CURVATURE_FLOOR = 0.25
+"""Over the mean curvature. It is added to each row's, which can grow by any factor when the point moves."""
+_UNIFORM_SHARE = 1 / 8
+"""Of a sample, drawn regardless of leverage. It limits the weights in the release gate's statistics."""
+_BUCKETS_PER_OCTAVE = 2
+_ROW_OVERHEAD_BYTES = 41
+"""A sampled row's label, weight, offset and rate, and its margins at the anchor and at four more points."""
+_serial_numbers = itertools.count()
+
+
+class RowLimits(NamedTuple):
+    """Upper bounds over the rows of which the sample is uncertain, with weights divided by their probabilities."""
+
+    slope: float
+    """Of the change of a row's gradient since the anchor, along a step of length 1."""
+    curvature: float
+    """Along such a step."""
+    leverage: float
+
+
+class _Envelope(NamedTuple):
+    """The extremes of all training rows, sampled or not, by bucket of leverage. They are for a share of 1."""
+
+    leverages: np.ndarray
+    min_rates: np.ndarray
+    influences: np.ndarray
+    """Weight times leverage, over the rate."""
+    curved_influences: np.ndarray
+    """The same times the curvature at the anchor."""
+
+
+class SummarizedRows(SplitRows):
+    """It stands for a chunk in every round. `slices` is the fit sample; only the check uses `check_slice`."""
+
+    def __init__(self, rows: SplitRows, anchor: Anchor, share: float, generator: np.random.Generator) -> None:
+        """The samples together keep about `share` of `rows`."""
+        vars(self).update(vars(rows))
+        self.anchor, self.share, self.serial_number = anchor, share, next(_serial_numbers)
+        self.column_sample = sample_columns(rows)
+        blocks = [part.block for part in rows.slices]
+        weights = np.concatenate([block.weights for block in blocks])
+        margins = np.concatenate([part.evaluate_points([anchor.point])[0].margins for part in rows.slices])
+        curvatures = np.empty(len(weights))
+        call_kernel("compute_curvatures", margins, np.ones(len(weights)), curvatures)
+        is_trained = weights > 0
+        leverages = np.concatenate(list(map(anchor.compute_leverages, blocks)))[is_trained]
+        weights, curvatures = weights[is_trained], curvatures[is_trained]
+        scores = (
+            weights / weights.max(initial=0.0) * (curvatures + _CURVATURE_FLOOR * anchor.mean_curvature) * leverages
+        )
+        rates = share / 2 * (np.concatenate(list(map(expand_held_out_weights, blocks))) > 0)
+        rates[is_trained] = _choose_rates(scores, share / 2)
+        self._envelope = _build_envelope(weights, curvatures, leverages, rates[is_trained] / share)
+        bounds = np.cumsum([len(block.weights) for block in blocks])
+        self._draw_samples([rows.slices] * 2, [np.split(rates, bounds[:-1])] * 2, generator)
+
+    def thin_samples(self, share: float, generator: np.random.Generator) -> "SummarizedRows":
+        """Return a summary at the same anchor whose rates are lower in proportion to `share`."""
+        thinned, parts = copy.copy(self), [self.slices[0], self.check_slice]
+        thinned.share = share
+        rates = [[np.asarray(part.block.sampling_rates) * (share / self.share)] for part in parts]
+        thinned._draw_samples([[part] for part in parts], rates, generator)
+        return thinned
+
+    def bound_rows(self, point: np.ndarray) -> RowLimits:
+        """Return the limits at `point`, with lengths measured in the anchor's Hessian."""
+        is_uncertain = self._envelope.min_rates * self.share < 1.001  # Rates are rounded to float32.
+        leverages, _, influences, curved_influences = (values[is_uncertain] for values in self._envelope)
+        distance = self.anchor.measure_distance(point)
+        # A row's curvature is at most 1/4, and grows by at most the exponential of its margin's change.
+        changes = np.clip(np.sqrt(leverages) * distance, 1e-9, 700.0)
+        with np.errstate(over="ignore"):
+            curvatures = np.minimum(influences / 4, curved_influences * np.exp(changes))
+            mean_curvatures = np.minimum(influences / 4, curved_influences * (np.expm1(changes) / changes))
+        return RowLimits(
+            slope=float(mean_curvatures.max(initial=0.0)) / self.share * distance,
+            curvature=float(curvatures.max(initial=0.0)) / self.share,
+            leverage=math.inf if (leverages >= MAX_LEVERAGE).any() else float(leverages.max(initial=0.0)),
+        )
+
+    def _draw_samples(
+        self, sources: list[list[RowSlice]], rates: list[list[np.ndarray]], generator: np.random.Generator
+    ) -> None:
+        fit_slice, self.check_slice = (
+            SampleSlice(parts, self.anchor.point, values, generator)
+            for parts, values in zip(sources, rates, strict=True)
+        )
+        self.slices, block = [fit_slice], fit_slice.block
+        # Both samples count at the size of the fit sample, so that no decision depends on the check sample.
+        self.byte_count = 2 * (block.tiles.nbytes + block.error_tiles.nbytes + _ROW_OVERHEAD_BYTES * len(block.weights))
+        self.byte_count += self.column_sample.byte_count
+
+
+def _choose_rates(scores: np.ndarray, share: float) -> np.ndarray:
+    """Return rates that rise in proportion to `scores`, and whose minima with 1 have a mean of at most `share`."""
+    ordered, count = np.sort(scores), (1 - _UNIFORM_SHARE) * share * len(scores)
+    # If the rows above an index are certain, the others share what is left of `count`. The true scale is the largest.
+    scales = (count - np.arange(len(scores))[::-1]) / np.maximum(ordered.cumsum(), 1e-200)
+    with np.errstate(over="ignore"):
+        return np.asarray(np.minimum(scales.max(initial=0.0) * scores, 1e30) + _UNIFORM_SHARE * share)
+
+
+def _build_envelope(weights: np.ndarray, curvatures: np.ndarray, leverages: np.ndarray, rates: np.ndarray) -> _Envelope:
+    buckets = np.ceil(_BUCKETS_PER_OCTAVE * np.log2(np.maximum(leverages, 1.0))).astype(np.intp)
+    influences = weights * leverages / rates
+    # The kernels give a saturated row no curvature.
+    columns = leverages, -rates, influences, influences * np.maximum(curvatures, 1e-100)
+    maxima = np.full((len(columns), buckets.max(initial=0) + 1), -np.inf)
+    for row, values in zip(maxima, columns, strict=True):
+        np.maximum.at(row, buckets, values)
+    maxima = maxima[:, maxima[0] >= 0]
+    return _Envelope(maxima[0], -maxima[1], maxima[2], maxima[3])

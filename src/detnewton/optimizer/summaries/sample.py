@@ -1,0 +1,107 @@
+"""A weighted sample of a chunk's rows, with the linear term that makes its sums exact at the anchor."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from detnewton.numerics.layout import ROW_GROUP_SIZE
+from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_rows
+from detnewton.numerics.split_rows import RowSlice, SegmentColumn, SliceSums
+from detnewton.numerics.summation import compute_exact_dot
+from detnewton.optimizer.segment_sums import sum_named_segments
+
+_MIN_TILE_COUNT = 16
+"""Small samples get small tiles, which limits their padding."""
+
+
+class SampleSlice(RowSlice):
+    """Its sums at any point are unbiased estimates of those of the rows from which it was drawn."""
+
+    def __init__(
+        self, parts: Sequence[RowSlice], anchor: np.ndarray, rates: Sequence[np.ndarray], generator: np.random.Generator
+    ) -> None:
+        """Keep each row of `parts` with the probability `min(1, rate)`, counting from the file if it is a sample.
+
+        `parts` are slices of one block, and `rates` has an array for each.
+        """
+        self._anchor = anchor
+        rates = [values.astype(np.float32) for values in rates]
+        chances = [np.minimum(values, 1.0) / get_probabilities(p.block) for p, values in zip(parts, rates, strict=True)]
+        rows = [np.flatnonzero(generator.random(len(values)) < values) for values in chances]
+
+        def select_values(arrays: Sequence[np.ndarray]) -> np.ndarray:
+            selected = np.concatenate([values[indices] for values, indices in zip(arrays, rows, strict=True)])
+            return selected if len(selected) else np.zeros(1, selected.dtype)  # A block has at least one row.
+
+        blocks, selected_chances = [part.block for part in parts], select_values(chances)
+        factors = np.divide(1, selected_chances, out=np.zeros_like(selected_chances), where=selected_chances > 0)
+        tiles = _gather_tiles([block.tiles for block in blocks], rows)
+        padded_count = tiles.shape[0] * tiles.shape[2]
+        held_out_weights = factors * select_values(list(map(expand_held_out_weights, blocks)))
+        super().__init__(
+            replace(
+                blocks[0],
+                row_count=len(factors),
+                tiles=tiles,
+                error_tiles=_gather_tiles([block.error_tiles for block in blocks], rows),
+                labels=pad_rows(select_values([block.labels for block in blocks]), padded_count, np.uint8),
+                weights=pad_rows(factors * select_values([b.weights for b in blocks]), padded_count, np.float64),
+                offsets=pad_rows(select_values([block.offsets for block in blocks]), padded_count, np.float64),
+                held_out_rows=np.flatnonzero(held_out_weights),
+                held_out_weights=held_out_weights[held_out_weights > 0],
+                sampling_rates=pad_rows(select_values(rates), padded_count, np.float32),
+            )
+        )
+        self.weight_sum = math.fsum(part.weight_sum for part in parts)
+        self.max_click_weight = max(part.max_click_weight for part in parts)
+        if corrections := [part.corrections for part in parts if part.corrections is not None]:
+            self.corrections = select_values(corrections)
+        self.segment_columns = [
+            SegmentColumn(columns[0].names, select_values([column.codes for column in columns]))
+            for columns in zip(*(part.segment_columns for part in parts), strict=True)
+        ]
+        exact, (sampled,) = [part.evaluate_points([anchor])[0] for part in parts], super().evaluate_points([anchor])
+        self.anchor_margins = sampled.margins
+        self._loss_offset = math.fsum(sums.loss for sums in exact) - sampled.loss
+        self._residual_offset = math.fsum(sums.residual for sums in exact) - sampled.residual
+        self._product_offsets = sum(sums.products for sums in exact) - sampled.products
+        if self.segment_columns:
+            totals = sum(sum_named_segments(part, [sums] * 2) for part, sums in zip(parts, exact, strict=True))
+            self.segment_offsets = totals - sum_named_segments(self, [sampled] * 2)
+
+    def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
+        results, shifts = [], np.append(self.block.shifts, 1.0)
+        columns = np.flatnonzero(shifts)
+        for point, sums in zip(points, super().evaluate_points(points), strict=True):
+            pair = np.append(point[columns], -self._anchor[columns])
+            linear_term = self._residual_offset * compute_exact_dot(pair, np.tile(shifts[columns], 2))
+            linear_term += self._product_offsets @ (point - self._anchor)[:-1]
+            loss, residual = sums.loss + self._loss_offset + linear_term, sums.residual + self._residual_offset
+            results.append(SliceSums(loss, residual, sums.products + self._product_offsets, sums.margins))
+        return results
+
+
+def expand_held_out_weights(block: RowBlock) -> np.ndarray:
+    weights = np.zeros_like(block.weights)
+    weights[block.held_out_rows] = block.held_out_weights
+    return weights
+
+
+def get_probabilities(block: RowBlock) -> np.ndarray:
+    """Return the probability with which each padded row is in `block`."""
+    return np.asarray(1 / block.get_multiplicities(np.arange(len(block.weights))))
+
+
+def _gather_tiles(sources: list[np.ndarray], rows: list[np.ndarray]) -> np.ndarray:
+    """Return tiles of the `rows` of each of `sources`."""
+    row_count, (_, column_count, source_row_count) = max(sum(map(len, rows)), 1), sources[0].shape
+    tile_row_count = min(max(row_count // (_MIN_TILE_COUNT * ROW_GROUP_SIZE), 1) * ROW_GROUP_SIZE, source_row_count)
+    tiles = allocate_aligned((math.ceil(row_count / tile_row_count), column_count, tile_row_count), np.float32)
+    start = 0
+    for source, indices in zip(sources, rows, strict=True):
+        source_tiles, source_rows = np.divmod(indices, source_row_count)
+        target_tiles, target_rows = np.divmod(np.arange(start, start := start + len(indices)), tile_row_count)
+        tiles[target_tiles, :, target_rows] = source[source_tiles, :, source_rows]
+    return tiles
