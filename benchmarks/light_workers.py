@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from detnewton.data.synthetic.rows import generate_shard
 from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.formats.codec import decode_value
-from detnewton.formats.fingerprints import format_fingerprint
+from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.runtime import run_until_signal
@@ -74,7 +74,7 @@ class Workload:
 def fingerprint_holding(holding):
     shards = {}
     for file in holding.files or ():
-        fingerprint = format_fingerprint(file.byte_count, "0" * 16)
+        fingerprint = PAGED_PREFIX + format_fingerprint(file.byte_count, "0" * 16)
         shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
     return SnapshotFingerprints(holding.digest, holding.digest, shards)
 

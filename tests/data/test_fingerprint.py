@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.fingerprint import FULL_PARQUET_HASH_BYTES, compute_file_fingerprint, compute_sampled_fingerprint
+from detnewton.data.fingerprint import FULL_PARQUET_HASH_BYTES, compute_sampled_fingerprint, hash_file
 from detnewton.data.parquet_pages import find_chunk_ranges
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.fingerprints import get_byte_count, has_same_samples
@@ -67,5 +67,5 @@ def test_one_changed_cell_between_the_samples_changes_the_whole_fingerprint(tmp_
     values[12_345] *= -1
     file, stale = write_file(tmp_path, "a", COLUMNS), write_file(tmp_path, "b", COLUMNS | {"x7": values})
     assert compute_sampled_fingerprint(file, "label") == compute_sampled_fingerprint(stale, "label")
-    assert compute_file_fingerprint(file) != compute_file_fingerprint(stale)
-    assert compute_file_fingerprint(file) == compute_file_fingerprint(write_file(tmp_path, "c", COLUMNS))
+    assert hash_file(file) != hash_file(stale)
+    assert hash_file(file) == hash_file(write_file(tmp_path, "c", COLUMNS))

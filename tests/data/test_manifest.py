@@ -55,7 +55,7 @@ def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
     write_manifest(str(tmp_path), WEIGHTED, entries)
 
     assert read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED) == entries
-    assert json.loads((tmp_path / "_manifest.json").read_text())["format_version"] == 3
+    assert json.loads((tmp_path / "_manifest.json").read_text())["format_version"] == 4
     assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
 
 
@@ -65,7 +65,7 @@ ENTRY = {"shard": "a", "row_count": 1, "weight_sum": 1}
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({"format_version": 4, "shards": "different"}, "format_version is 4"),
+        ({"format_version": 5, "shards": "different"}, "format_version is 5"),
         ({"weight": "w"}, "written for weight='w'"),
         ({"shards": []}, "at least one shard"),
         ({"shards": [ENTRY, ENTRY]}, "each shard only once"),

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.fingerprints import format_fingerprint
+from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSummary
@@ -61,7 +61,7 @@ class _Part:
 
 
 def compute_fingerprint(file, rows):
-    return format_fingerprint(file.byte_count, str(hash(rows.labels.tobytes())))
+    return PAGED_PREFIX + format_fingerprint(file.byte_count, str(hash(rows.labels.tobytes())))
 
 
 class SimulatedWorker:

@@ -29,6 +29,7 @@ from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Rejection, Submission, WorkerMessage
 from detnewton.retrain.replay import verify_record
 from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.shard_verdict import RootHash
 from detnewton.verdicts.baseline import Baseline
 from detnewton.verdicts.review import ReviewContext
 from tests.retrain.invariants import InvariantChecker
@@ -444,7 +445,7 @@ class Simulation:
             case Fingerprint(files):
                 window = dict(zip(self._snapshots, self._window, strict=True))
                 results = {(name, file): compute_fingerprint(file, window[name][file.path]) for name, file in files}
-                self._machine.set_file_fingerprints({key: (value, "", False) for key, value in results.items()})
+                self._machine.set_file_fingerprints({key: RootHash(value) for key, value in results.items()})
             case SaveRegistrations(registrations):
                 self.registrations.update((item.snapshot, item) for item in registrations)
             case CloseRound():

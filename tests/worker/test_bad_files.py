@@ -11,6 +11,7 @@ import pytest
 from detnewton.data import fingerprint_cache
 from detnewton.data import pipeline as pipeline_module
 from detnewton.data.data_file import DataFile
+from detnewton.data.fingerprint import FileHashes
 from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.data.profiling import profile_split
@@ -101,13 +102,13 @@ def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypat
     def compute_after_release(file, _report_progress):
         if file in files[:hung_count]:
             is_released.wait()
-        return file.path
+        return FileHashes(file.path, "", "")
 
     def list_fingerprints():
         results = cache.poll_results([FingerprintRequest((file,)) for file in files])
         return [result.fingerprint for result in results if result and result.fingerprint]
 
-    monkeypatch.setattr(fingerprint_cache, "compute_file_fingerprint", compute_after_release)
+    monkeypatch.setattr(fingerprint_cache, "hash_file", compute_after_release)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.05)
     try:
         wait_until(lambda: list_fingerprints() == [file.path for file in files[hung_count:]], **options)

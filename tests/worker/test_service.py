@@ -9,6 +9,7 @@ import pytest
 from msgspec import structs
 
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.fingerprint import FileHashes
 from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
@@ -303,9 +304,9 @@ async def test_stalled_fingerprints_do_not_block_those_of_later_snapshots(start_
         if "hour-2" not in file.path:
             stalled_paths.append(file.path)
             gate.wait()
-        return f"{file.size}:content"
+        return FileHashes(f"paged:{file.size}:content", "", "")
 
-    monkeypatch.setattr("detnewton.data.fingerprint_cache.compute_file_fingerprint", compute_stalled_fingerprint)
+    monkeypatch.setattr("detnewton.data.fingerprint_cache.hash_file", compute_stalled_fingerprint)
     for hour in range(3):
         await wait_until_async(lambda hour=hour: len(stalled_paths) == hour)
         write_shards(tmp_path / f"hour-{hour}", shard_count=1)

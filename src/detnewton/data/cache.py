@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from detnewton.data.chunks import ChunkSummary
-from detnewton.data.loading import SplitSource
+from detnewton.data.loading import SplitSource, Verification
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
@@ -54,8 +54,8 @@ def get_row_key(source: SplitSource) -> RowKey:
 class CachedSplit:
     key: SplitKey
     snapshot: str
-    verification: object = None
-    """The `SplitSource.verification` that precedes its loads."""
+    verification: Verification | None = None
+    """It has hashed the bytes of every chunk, and has passed if `summary` is set."""
     corrections: tuple[Correction, ...] = ()
     """Those that its chunks have. They also serve a source that needs none."""
     chunks: dict[int, SplitRows] = field(default_factory=dict)
@@ -76,7 +76,15 @@ class CachedSplit:
     """The progress of the chunk that is being loaded."""
 
     def is_valid_for(self, source: SplitSource) -> bool:
-        return source.verification in (None, self.verification) and source.corrections in ((), self.corrections)
+        old, new = self.verification, source.verification
+        is_verifiable = not (new and new.digest) or bool(old and new and old.digest in (0, new.digest))
+        return is_verifiable and source.corrections in ((), self.corrections)
+
+    def adopt_expectation(self, source: SplitSource) -> None:
+        """If its hashes do not suffice, a preloaded split needs one more load, which keeps the chunks."""
+        if self.verification and source.verification and source.verification.digest:
+            self.verification.adopt_expectation(source.verification)
+            self.summary = self.summary if self.verification.is_passed else None
 
     @property
     def path(self) -> str:

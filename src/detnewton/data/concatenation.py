@@ -1,8 +1,8 @@
 """Parquet or Arrow files that were joined byte by byte. The last footer then describes only the first file's rows."""
 
+import itertools
 import re
 
-import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.data.data_file import DataFile
@@ -41,12 +41,17 @@ def check_single_parquet_file(file: DataFile, tail: bytes, metadata: pq.FileMeta
     A first file that ends before the first column chunk of the last row group fails to decode instead.
     """
     footer_bytes = metadata.serialized_size + _PARQUET_TRAILER_BYTES
-    with pa.BufferReader(tail) if tail else file.open_input() as source:
-        footer = source.read_at(footer_bytes, source.size() - footer_bytes)
+    footer = tail[-footer_bytes:]
     first_end = _find_chunk_end(re.search(_CHUNK_PATTERN, footer))
     last_end = _find_chunk_end(re.match(rb"(?s:.*)" + _CHUNK_PATTERN, footer))
     group_bytes = metadata.row_group(metadata.num_row_groups - 1).total_byte_size if metadata.num_row_groups else 0
     check_single_file(file, tail, b"PAR1", file.size - footer_bytes - last_end, max(first_end, last_end - group_bytes))
+
+
+def find_row_group_ends(footer: bytes, column_count: int) -> list[int]:
+    """Return the offset after each row group's last chunk. The search may miss chunks of an unusual writer."""
+    matches = re.finditer(_CHUNK_PATTERN, footer)
+    return list(map(_find_chunk_end, itertools.islice(matches, column_count - 1, None, column_count)))
 
 
 def _find_chunk_end(match: re.Match[bytes] | None) -> int:

@@ -1,5 +1,7 @@
 """One version of one file, and the interface of the stores that hold files."""
 
+import io
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
@@ -9,7 +11,9 @@ import pyarrow as pa
 from detnewton.data.downloads import ByteRange, ReadAhead, download_range
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
+from detnewton.data.page_hashes import PageHashes, ReadObserver
 from detnewton.errors import InputError
+from detnewton.numerics.buffers import allocate_buffer
 
 Directory = dict[str, "DataFile | None"]
 """The entries of a directory by name, in any order. None stands for a subdirectory."""
@@ -18,6 +22,7 @@ _HEAD_BYTES = 2**21 + 2**16
 """Covers the sample from which a CSV header is detected, also in UTF-16."""
 _ARROW_TAIL_BYTES = 2**20
 _METADATA_REQUEST_BYTES = 2**14
+_NO_OBSERVER = ReadObserver()
 
 
 class FileStore(ABC):
@@ -61,6 +66,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     change_time_ns: int = 0
     inode: int = 0
     """Both are 0 if unknown. Unlike `version`, they differ in a copy of a local file, and after every rewrite."""
+    observer: ReadObserver = _NO_OBSERVER
 
     @property
     def is_local(self) -> bool:
@@ -80,6 +86,14 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """Whether many small reads cost no more than one large read."""
         return True
 
+    def count_reads(self, count_bytes: Callable[[int], object] | None) -> "DataFile":
+        """Return an equal file that passes the size of each read to `count_bytes`."""
+        return msgspec.structs.replace(self, observer=ReadObserver(count_bytes, self.observer.page_hashes))
+
+    def hash_reads(self, page_hashes: PageHashes | None) -> "DataFile":
+        """Return an equal file that passes each buffer that it reads to `page_hashes`."""
+        return msgspec.structs.replace(self, observer=ReadObserver(self.observer.count_bytes, page_hashes))
+
     def buffer_ends(self) -> "DataFile":
         """Return an equivalent file whose CSV or Arrow schema can be read repeatedly without a request."""
         if self.is_local or self.head:
@@ -91,12 +105,15 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
     def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
         """Yield the bytes in the non-empty `range(start, stop)`, with one request."""
-        return self.store.read_blocks(self, start, stop)
+        for block in self.store.read_blocks(self, start, stop):
+            self.observer.record_read(start, block)
+            start += len(block)
+            yield block
 
     def open_input(self) -> pa.NativeFile:
         """A remote file is prefetched from start to end. Use `read_blocks` for a part of it."""
         if self.is_local:
-            return pa.OSFile(self.path)
+            return pa.PythonFile(ObservedInput(self), "r") if self.observer.is_active else pa.OSFile(self.path)
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
 
     def open_metadata_input(self) -> pa.NativeFile:
@@ -131,6 +148,33 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             or self.inode not in (0, current.inode)
         ):
             raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+
+
+class ObservedInput(io.FileIO):
+    """A local file for `pa.PythonFile`, which calls only `read` and `read_buffer` to get bytes."""
+
+    def __init__(self, file: DataFile, opener: Callable[[str, int], int] | None = None) -> None:
+        super().__init__(os.fsdecode(file.path.encode()), opener=opener)
+        self._file = file
+
+    def read(self, byte_count: int | None = -1) -> bytes:
+        return bytes(self.read_buffer(self._file.size if byte_count is None or byte_count < 0 else byte_count))
+
+    def read_buffer(self, byte_count: int) -> pa.Buffer:
+        position = self.tell()
+        buffer = self.read_range(position, max(min(byte_count, self._file.size - position), 0))
+        self.seek(position + len(buffer))
+        self._file.observer.record_read(position, memoryview(buffer))
+        return buffer
+
+    def read_range(self, position: int, byte_count: int) -> pa.Buffer:
+        """Parquet pages are released once they are decoded, so their buffers are pooled."""
+        is_pooled = self._file.format is FileFormat.PARQUET
+        buffer = pa.py_buffer(allocate_buffer(byte_count)) if is_pooled else pa.allocate_buffer(byte_count)
+        content, total_count = memoryview(buffer), 0
+        while total_count < byte_count and (read_count := self.readinto(content[total_count:])):
+            total_count += read_count
+        return buffer[:total_count]
 
 
 def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dict[str, Directory]:

@@ -4,14 +4,13 @@ A worker keeps the rows itself, and filling the page cache with a second copy co
 them. See journal/split-loading.md.
 """
 
-import io
 import os
 import random
 
 import msgspec
 import pyarrow as pa
 
-from detnewton.data.snapshots import DataFile
+from detnewton.data.data_file import DataFile, ObservedInput
 from detnewton.numerics.buffers import allocate_buffer
 
 _ALIGNMENT_BYTES = 4096
@@ -25,22 +24,17 @@ class _DirectFile(DataFile, frozen=True):
         return False
 
     def open_input(self) -> pa.NativeFile:
-        return pa.PythonFile(_DirectInput(self.path, opener=_open_direct), "r")
+        return pa.PythonFile(_DirectInput(self, _open_direct), "r")
 
 
-class _DirectInput(io.FileIO):
-    def read(self, byte_count: int | None = -1) -> bytes:
-        return bytes(self.read_buffer(byte_count or 0))
-
-    def read_buffer(self, byte_count: int) -> pa.Buffer:
-        """Arrow prefers this method to `read`. The offset, the length and the memory must all be aligned."""
-        position = self.tell()
+class _DirectInput(ObservedInput):
+    def read_range(self, position: int, byte_count: int) -> pa.Buffer:
+        """The offset, the length and the memory must all be aligned."""
         skipped_count = position % _ALIGNMENT_BYTES
         aligned_count = -(-(skipped_count + byte_count) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
         buffer = allocate_buffer(aligned_count)
         read_count = os.preadv(self.fileno(), [buffer.data], position - skipped_count)
         byte_count = max(min(byte_count, read_count - skipped_count), 0)
-        self.seek(position + byte_count)
         return pa.py_buffer(buffer[skipped_count : skipped_count + byte_count])
 
 
@@ -51,8 +45,8 @@ def bypass_page_cache(file: DataFile) -> DataFile:
     try:
         if _is_cached(file):
             return file
-        with _DirectInput(file.path, opener=_open_direct) as source:
-            source.read_buffer(1)
+        with _DirectInput(file, _open_direct) as source:
+            source.read_range(0, 1)
     except OSError:
         return file
     return _DirectFile(*msgspec.structs.astuple(file))

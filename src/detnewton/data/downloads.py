@@ -125,6 +125,7 @@ class ReadAhead:
     Requests start no later than the first read outside `head` and `tail`, the file's known first and last bytes. They
     run at most `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
     Any other read below `min_request_bytes` requests that many bytes, which are kept until the next such request.
+    `requested_ranges` contain `ranges`, and are received although the rest of them is not read.
     """
 
     def __init__(
@@ -134,14 +135,14 @@ class ReadAhead:
         head: bytes = b"",
         tail: bytes = b"",
         min_request_bytes: int = 0,
+        requested_ranges: Sequence[ByteRange] = (),
     ) -> None:
         self._min_request_bytes, self._block = min_request_bytes, (0, b"")
         self.file, self._head, self._tail = file, memoryview(head), memoryview(tail)
         self._tail_start = file.size - len(tail)
-        clipped = ((max(start, len(head)), min(stop, self._tail_start)) for start, stop in ranges)
-        ranges = sorted((start, stop) for start, stop in clipped if start < stop)
+        ranges = self._clip_ranges(ranges)
         self._range_starts, self._range_stops = [start for start, _ in ranges], [stop for _, stop in ranges]
-        self._requests = plan_requests(ranges)
+        self._requests = plan_requests(self._clip_ranges(requested_ranges) or ranges)
         self._request_stops = [stop for _, stop in self._requests]
         self._lock = threading.Lock()
         self._responses: dict[int, tuple[_Download, set[int]]] = {}
@@ -194,6 +195,10 @@ class ReadAhead:
         covered = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_right(self._range_stops, stop))
         unread_stops.difference_update([stop], self._range_stops[covered])
         return content
+
+    def _clip_ranges(self, ranges: Sequence[ByteRange]) -> list[ByteRange]:
+        clipped = ((max(start, len(self._head)), min(stop, self._tail_start)) for start, stop in ranges)
+        return sorted((start, stop) for start, stop in clipped if start < stop)
 
     def _read_unplanned_range(self, start: int, stop: int) -> memoryview:
         if stop - start >= self._min_request_bytes:

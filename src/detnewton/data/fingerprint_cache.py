@@ -3,11 +3,11 @@
 import threading
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from detnewton.data.fingerprint import compute_file_fingerprint, compute_fingerprint, compute_sampled_fingerprint
+from detnewton.data.fingerprint import compute_fingerprint, compute_sampled_fingerprint, hash_file, hash_footer
 from detnewton.data.snapshots import DataFile
 
 HANG_TIMEOUT_SECONDS = 10.0
@@ -28,6 +28,10 @@ class FingerprintRequest(NamedTuple):
     is_shard: bool = False
     sampled_label: str | None = None
     """If set, the request is for the sampled fingerprint with this label column."""
+    is_sequential: bool = False
+    """The result must have the sequential fingerprint, which a load does not supply."""
+    is_footer: bool = False
+    """The result's fingerprint is that of `hash_footer`."""
 
 
 class FingerprintResult(NamedTuple):
@@ -36,6 +40,9 @@ class FingerprintResult(NamedTuple):
     error: str = ""
     is_stalled: bool = False
     """The read has not failed, and may still return."""
+    block_list: str = ""
+    sequential_fingerprint: str = ""
+    """Both are empty if the result is from `add_fingerprint`."""
 
 
 @dataclass
@@ -53,8 +60,14 @@ class _HashingJob:
 class FingerprintCache:
     """Any thread may call it. `on_idle` is called in any thread when the polled requests have been processed."""
 
-    def __init__(self, on_idle: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self, on_idle: Callable[[], None] = lambda: None, count_bytes: Callable[[int], None] | None = None
+    ) -> None:
+        self.count_bytes = count_bytes
+        """It receives the size of each read."""
         self._on_idle = on_idle
+        self._mismatches: dict[DataFile, FingerprintRequest] = {}
+        self._loading_requests: set[FingerprintRequest] = set()
         self._condition = threading.Condition()
         self._results: OrderedDict[FingerprintRequest, FingerprintResult] = OrderedDict()
         """From the least to the most recently used."""
@@ -63,35 +76,57 @@ class FingerprintCache:
         self._polled_requests: set[FingerprintRequest] = set()
         self._queue: deque[FingerprintRequest] = deque()
 
-    def get_fingerprint(self, request: FingerprintRequest) -> str:
-        """Return "" unless it is known. This does not block."""
-        result = self._results.get(request)
-        return result.fingerprint if result else ""
+    def add_fingerprint(self, file: DataFile, fingerprint: str) -> None:
+        """Record the fingerprint of a file whose load has read every byte."""
+        with self._condition:
+            if self._get_success(request := FingerprintRequest((file,))):
+                return
+        self._store_result(request, FingerprintResult(fingerprint))
+
+    def add_mismatches(self, requests: Iterable[FingerprintRequest]) -> None:
+        """Record that their results contradict what the leader expects, and call `on_idle` if that is new."""
+        with self._condition:
+            added = {request.files[0]: request for request in requests if request.files[0] not in self._mismatches}
+            self._mismatches |= added
+        if added:
+            self._on_idle()
+
+    def get_mismatch(self, file: DataFile) -> FingerprintRequest | None:
+        return self._mismatches.get(file) if self._mismatches else None
 
     def compute_result(self, request: FingerprintRequest) -> FingerprintResult:
         """Block until the request is processed, in this thread unless another one has begun."""
         with self._condition:
             self._condition.wait_for(lambda: request not in self._jobs)
-            if fingerprint := self.get_fingerprint(request):
-                return FingerprintResult(fingerprint)
+            if result := self._get_success(request):
+                return result
             self._jobs[request] = _HashingJob()
         return self._run_job(request)
 
-    def poll_results(self, requests: Sequence[FingerprintRequest]) -> list[FingerprintResult | None]:
+    def poll_results(
+        self, requests: Sequence[FingerprintRequest], loading_files: Collection[DataFile] = ()
+    ) -> list[FingerprintResult | None]:
         """Replace the background work by `requests`. Return their results, with None for each that has none yet.
 
         Only this method retries a failure or replaces a hung thread, so call it until every result has a fingerprint.
+        `loading_files` are not read, because `add_fingerprint` is expected for them.
         """
         with self._condition:
             self._polled_requests, now = set(requests), time.monotonic()
             for request in filter(self._results.__contains__, requests):
                 self._results.move_to_end(request)
-            self._queue = deque(request for request in requests if request not in self._results)
+            unknown = [request for request in requests if request not in self._results]
+            self._loading_requests = {FingerprintRequest((file,)) for file in loading_files}.intersection(unknown)
+            self._queue = deque(request for request in unknown if request not in self._loading_requests)
             self._queue.extend(r for r, due in self._retry_times.items() if due <= now and r in self._polled_requests)
             while request_to_start := self._take_request():
                 threading.Thread(target=self._run_queue, args=(request_to_start,), daemon=True).start()
             is_blocked = self._count_jobs(is_hung=True) >= _MAX_HUNG_COUNT
             return [self._results.get(request) or self._find_timeout(request, is_blocked) for request in requests]
+
+    def _get_success(self, request: FingerprintRequest) -> FingerprintResult | None:
+        result = self._results.get(request)
+        return result if result and result.fingerprint else None
 
     def _find_timeout(self, request: FingerprintRequest, is_blocked: bool) -> FingerprintResult | None:
         if not (self._jobs[request].is_hung if request in self._jobs else is_blocked):
@@ -111,7 +146,7 @@ class FingerprintCache:
         if self._count_jobs(is_hung=False) >= min(_THREAD_COUNT + hung_count, _MAX_HUNG_COUNT - hung_count):
             return None
         while self._queue:
-            if (request := self._queue.popleft()) not in self._jobs and not self.get_fingerprint(request):
+            if (request := self._queue.popleft()) not in self._jobs and not self._get_success(request):
                 self._jobs[request] = _HashingJob()
                 return request
         return None
@@ -125,29 +160,41 @@ class FingerprintCache:
     def _run_job(self, request: FingerprintRequest) -> FingerprintResult:
         start_time = time.monotonic()
         try:
-            result = FingerprintResult(_compute_request(request, self._jobs[request].record_progress))
+            counted = request._replace(files=tuple(file.count_reads(self.count_bytes) for file in request.files))
+            result = _compute_request(counted, self._jobs[request].record_progress)
         except Exception as error:
             result = FingerprintResult("", str(error))
+        self._store_result(request, result, start_time)
+        return result
+
+    def _store_result(
+        self, request: FingerprintRequest, result: FingerprintResult, start_time: float | None = None
+    ) -> None:
+        """`start_time` is that of the job that has ended, if any."""
         with self._condition:
-            del self._jobs[request]
             previous, self._results[request] = self._results.pop(request, None), result
             self._retry_times.pop(request, None)
-            if not result.fingerprint:
-                now = time.monotonic()
-                self._retry_times[request] = now + max(_RETRY_SECONDS, _RETRY_COST_FACTOR * (now - start_time))
+            self._loading_requests.discard(request)
+            if start_time is not None:
+                del self._jobs[request]
+                if not result.fingerprint:
+                    now = time.monotonic()
+                    self._retry_times[request] = now + max(_RETRY_SECONDS, _RETRY_COST_FACTOR * (now - start_time))
             while len(self._results) > len(self._polled_requests) + _RETAINED_COUNT:
-                self._retry_times.pop(self._results.popitem(last=False)[0], None)
+                self._retry_times.pop(expired := self._results.popitem(last=False)[0], None)
+                self._mismatches.pop(expired.files[0], None)
             self._condition.notify_all()
-            is_idle = not (self._queue or self._count_jobs(is_hung=False))
+            is_idle = not (self._queue or self._loading_requests or self._count_jobs(is_hung=False))
             has_news = result != previous and request in self._polled_requests
         if is_idle and has_news:
             self._on_idle()
-        return result
 
 
-def _compute_request(request: FingerprintRequest, report_progress: Callable[[], None]) -> str:
+def _compute_request(request: FingerprintRequest, report_progress: Callable[[], None]) -> FingerprintResult:
     if request.is_shard:
-        return compute_fingerprint(list(request.files), report_progress)
+        return FingerprintResult(compute_fingerprint(list(request.files), report_progress))
+    if request.is_footer:
+        return FingerprintResult(hash_footer(request.files[0]))
     if request.sampled_label is not None:
-        return compute_sampled_fingerprint(request.files[0], request.sampled_label)
-    return compute_file_fingerprint(request.files[0], report_progress)
+        return FingerprintResult(compute_sampled_fingerprint(request.files[0], request.sampled_label))
+    return FingerprintResult(**hash_file(request.files[0], report_progress)._asdict())

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import lru_cache, partial
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -81,6 +81,29 @@ _PLAN_LOCK = threading.Lock()
 """Loads start together, and each would otherwise miss the cache of `_plan_columns`."""
 
 
+class Verification(Protocol):
+    """Hashes the bytes that the loads of one split read. A method that verifies raises a `DetnewtonError`."""
+
+    digest: int
+    """Of the expected fingerprints, or 0 if none is expected yet."""
+
+    @property
+    def is_passed(self) -> bool:
+        """Whether `verify_reads` has succeeded for `digest` since the last `start_reading`."""
+
+    def adopt_expectation(self, other: "Verification") -> None:
+        """Expect what `other` expects. This does not block."""
+
+    def start_reading(self, files: tuple[DataFile, ...]) -> tuple[DataFile, ...]:
+        """Return equal files whose reads are hashed."""
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        """Verify every byte that was read from those files. This reads the rest of the blocks that they belong to."""
+
+    def verify_whole_files(self) -> None:
+        """Verify the files by a separate read, whose result is cached."""
+
+
 class SplitSource(NamedTuple):
     split: Split
     files: tuple[DataFile, ...]
@@ -88,8 +111,7 @@ class SplitSource(NamedTuple):
     snapshot: str
     age: int
     is_backup: bool
-    verification: Callable[[], None] | None = None
-    """Raises unless the files have the expected content. Only rows that were loaded after an equal one are reused."""
+    verification: Verification | None = None
     corrections: tuple[Correction, ...] = ()
 
     def check_unchanged(self) -> None:
@@ -98,17 +120,31 @@ class SplitSource(NamedTuple):
             with translate_read_errors(f"file {file.path}"):
                 file.check_unchanged()
 
-    def verify_files(self) -> None:
-        """Call this before the files are read, and `check_unchanged` afterwards."""
+    def count_reads(self, count_bytes: Callable[[int], None]) -> "SplitSource":
+        return self._replace(files=tuple(file.count_reads(count_bytes) for file in self.files))
+
+    def start_reading(self) -> "SplitSource":
+        """Return the source to decode. No result may be used until its `verify_reads` has returned."""
         if self.files[0].is_local:
             self.check_unchanged()
-        if self.verification is not None:
-            self.verification()
+        return self._replace(files=self.verification.start_reading(self.files)) if self.verification else self
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_reads(report_progress)
+
+    def verify_whole_files(self) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_whole_files()
 
     def attribute_failure(self, error: Exception, size: SplitSize) -> tuple[Exception, SplitSize]:
-        """Return `error` and `size`, unless they may be those of files that have changed since they were verified."""
+        """Return `error` and `size`, unless they may be those of other files than the expected ones."""
+        if self.verification and not isinstance(error, InputError):
+            return error, SplitSize()
         try:
-            self.check_unchanged()
+            self.verify_whole_files()
         except DetnewtonError as cause:
             return cause.with_traceback(None) if isinstance(error, InputError) else error, SplitSize()
         return error, size
@@ -167,7 +203,7 @@ def check_batch_bytes(
         for file, size in zip(source.files, sizes, strict=True)
     ]
     if required_limits[index := int(np.argmax(required_limits))] > memory_limit:
-        source.verify_files()
+        source.verify_whole_files()
         file, required_memory_limit = source.files[index], max(required_limits[index], min_required_limit)
         unit = "pages" if file.is_splittable else "batches"
         subject = "the pages of its columns" if file.is_splittable else "its record batches"
@@ -261,10 +297,9 @@ class SplitReader:
         encoding: Encoding | None = None,
         *,
         is_direct: bool = False,
-        count_bytes: Callable[[int], None] = lambda _byte_count: None,
         decode_semaphore: AbstractContextManager[object] | None = None,
     ) -> None:
-        """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read.
+        """`is_direct` lets large files bypass the page cache.
 
         `decode_semaphore` limits how many received chunks are decoded at once, so that they reuse one another's
         buffers. A chunk that still waits for the store does not hold it.
@@ -272,7 +307,7 @@ class SplitReader:
         self._decode_semaphore = decode_semaphore or nullcontext()
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
-        self._is_direct, self._count_bytes = is_direct, count_bytes
+        self._is_direct = is_direct
         self.estimated_row_count = 1
         self.has_large_pages = False
         """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
@@ -310,7 +345,7 @@ class SplitReader:
     def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, self._settings, count_bytes=self._count_bytes, max_span_bytes=max_span_bytes)
+            return open_table(file, self._settings, max_span_bytes=max_span_bytes)
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
@@ -340,7 +375,6 @@ class SplitReader:
                     row_count += sum(span.row_count for span in listed_spans)
                 else:
                     row_count += file.size // (_TEXT_CELL_BYTES * len(table.schema))
-                    self._count_bytes(file.size)
                 byte_count += file.size
                 self.estimated_row_count = round(row_count * max(split.byte_count / (byte_count or 1), 1)) or 1
                 for span in spans:
@@ -374,10 +408,6 @@ class SplitReader:
             if self.source.corrections:
                 rows.set_corrections(np.concatenate(list(map(compute_corrections, chunk.segments))))
             return rows, summary
-
-    def check_unchanged(self) -> None:
-        """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
-        self.source.check_unchanged()
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""

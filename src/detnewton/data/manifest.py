@@ -3,6 +3,7 @@
 import codecs
 import math
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -11,23 +12,25 @@ import msgspec
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.fingerprint import (
     FULL_PARQUET_HASH_BYTES,
-    compute_file_fingerprint,
     compute_fingerprint,
     compute_revision,
+    hash_file,
 )
 from detnewton.data.listing import sum_weights
 from detnewton.data.names import FileFormat, get_format, validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, is_empty_file
 from detnewton.errors import InputError
-from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count
+from detnewton.formats.block_lists import BLOCK_LIST_PATTERN, MAX_SINGLE_BLOCK_BYTES
+from detnewton.formats.fingerprints import PAGED_PREFIX, SAMPLED_PREFIX, get_byte_count
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
 
 MANIFEST_FILE_NAME = "_manifest.json"
-_FORMAT_VERSION = 3
-"""Version 2 adds `StoredManifestEntry.files`. In version 3, each of those fingerprints covers every byte."""
-_FILE_FINGERPRINT = re.compile(r"[0-9]{1,19}(:[0-9a-f]+)+")
+_FORMAT_VERSION = 4
+"""Version 2 adds `StoredManifestEntry.files`. In 3, each of those covers every byte. 4 adds paged ones and `blocks`."""
+_FILE_FINGERPRINT = re.compile(r"[0-9]{1,19}(:[0-9a-f]+)+|paged:[0-9]{1,19}:[0-9a-f]{16}")
+_BLOCK_LIST = re.compile(BLOCK_LIST_PATTERN)
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
@@ -44,6 +47,13 @@ class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
         return self.files or {}
 
 
+class BlockManifestEntry(StoredManifestEntry, frozen=True, kw_only=True):
+    """Of format version 4."""
+
+    blocks: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """The block lists of its files, by fingerprint."""
+
+
 class _SampledManifestEntry(StoredManifestEntry, frozen=True, kw_only=True):
     """Of format version 1 or 2. It adds no field, because the retrain id depends on an entry's encoding."""
 
@@ -56,8 +66,7 @@ class _SampledManifestEntry(StoredManifestEntry, frozen=True, kw_only=True):
         return {path: SAMPLED_PREFIX * is_sampled(path, fingerprint) + fingerprint for path, fingerprint in items}
 
 
-_ENTRY_DECODER = msgspec.json.Decoder(StoredManifestEntry)
-_SAMPLED_ENTRY_DECODER = msgspec.json.Decoder(_SampledManifestEntry)
+_ENTRY_TYPES = {1: _SampledManifestEntry, 2: _SampledManifestEntry, 3: StoredManifestEntry, 4: BlockManifestEntry}
 _PLAIN_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
@@ -98,8 +107,20 @@ def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: b
 def _build_stored_entry(shard: str, files: list[DataFile], directory: str, settings: DataSettings) -> ManifestEntry:
     """The files are hashed last, which also checks that they have not changed since they were listed and measured."""
     fields = msgspec.structs.asdict(_measure_shard(shard, files, settings))
-    fingerprints = {file.path[len(directory) + 1 :]: compute_file_fingerprint(file) for file in files}
-    return StoredManifestEntry(**fields, files=fingerprints)
+    hashes = {file.path[len(directory) + 1 :]: hash_file(file) for file in files}
+    fingerprints = {path: item.fingerprint for path, item in hashes.items()}
+    block_lists = {item.fingerprint: item.block_list for item in hashes.values() if item.block_list}
+    return BlockManifestEntry(**fields, files=fingerprints, blocks=block_lists or msgspec.UNSET)
+
+
+def separate_block_lists(entries: Iterable[ManifestEntry]) -> tuple[list[ManifestEntry], dict[str, str]]:
+    """Return `entries` without their block lists, and those lists by fingerprint."""
+    plain_entries, block_lists = [], dict[str, str]()
+    for entry in entries:
+        blocks = entry.blocks if isinstance(entry, BlockManifestEntry) else None
+        block_lists |= blocks or {}
+        plain_entries.append(msgspec.structs.replace(entry, blocks=msgspec.UNSET) if blocks else entry)
+    return plain_entries, block_lists
 
 
 @dataclass(frozen=True)
@@ -156,7 +177,7 @@ def _decode_manifest(content: bytes, settings: DataSettings | None) -> list[Mani
     manifest = _decode_header(content)
     if settings is not None and manifest.weight != settings.weight:
         raise InputError(f"it was written for weight={manifest.weight!r}, but the retrain uses {settings.weight!r}")
-    entries, decoder = {}, _ENTRY_DECODER if manifest.format_version == _FORMAT_VERSION else _SAMPLED_ENTRY_DECODER
+    entries, decoder = {}, msgspec.json.Decoder(_ENTRY_TYPES[manifest.format_version])
     for index, encoded in enumerate(manifest.shards):
         try:
             entry = decoder.decode(encoded)
@@ -164,12 +185,23 @@ def _decode_manifest(content: bytes, settings: DataSettings | None) -> list[Mani
             raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
         validate_name("shard", entry.shard)
         for path, fingerprint in (entry.files or {}).items():
-            if not _FILE_FINGERPRINT.fullmatch(fingerprint):
-                raise InputError(f"shards[{index}]: the fingerprint of {path!r} is not BYTES:HASH, but {fingerprint!r}")
+            if problem := _find_fingerprint_problem(entry, path, fingerprint):
+                raise InputError(f"shards[{index}]: the fingerprint of {path!r} {problem}")
         entries[entry.shard] = _PLAIN_ENTRY_DECODER.decode(encoded) if entry.files is msgspec.UNSET else entry
     if not entries or len(entries) < len(manifest.shards):
         raise InputError("`shards` must list at least one shard, and each shard only once")
     return list(entries.values())
+
+
+def _find_fingerprint_problem(entry: StoredManifestEntry, path: str, fingerprint: str) -> str:
+    if not _FILE_FINGERPRINT.fullmatch(fingerprint):
+        return f"is not BYTES:HASH or paged:BYTES:HASH, but {fingerprint!r}"
+    block_list = (entry.blocks or {}).get(fingerprint, "") if isinstance(entry, BlockManifestEntry) else ""
+    is_large = fingerprint.startswith(PAGED_PREFIX) and get_byte_count(fingerprint) > MAX_SINGLE_BLOCK_BYTES
+    needs_blocks = block_list or (is_large and get_format(path.rpartition("/")[2]) is FileFormat.PARQUET)
+    if needs_blocks and not _BLOCK_LIST.fullmatch(block_list):
+        return f"needs an entry in `blocks` of the form ROWS:FIRST_PAGE:STOP_PAGE:HASHES, not {block_list[:80]!r}"
+    return ""
 
 
 def _choose_thread_count(files: list[DataFile]) -> int:

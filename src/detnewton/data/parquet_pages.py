@@ -55,10 +55,9 @@ class _Page(NamedTuple):
 class ParquetLayout:
     file: DataFile
     tail: bytes
-    """The file's last bytes, if they were fetched."""
+    """The file's last bytes, with its footer."""
     metadata: pq.FileMetaData
     leaf_indexes: dict[str, list[int]]
-    count_bytes: Callable[[int], object]
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
 
@@ -152,8 +151,7 @@ class ParquetLayout:
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
         footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
-        with pa.BufferReader(self.tail) if self.tail else self.file.open_input() as source:
-            footer = np.frombuffer(source.read_at(footer_bytes, source.size() - footer_bytes), np.uint8)
+        footer = np.frombuffer(self.tail, np.uint8)[-footer_bytes:]
         shape = metadata.num_row_groups, metadata.num_columns
         jobs = np.zeros((*shape, len(Job)), np.int64)
         elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
@@ -212,7 +210,6 @@ class SpanPages:
         starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
         with self.open_input() as source:
             buffers = list(map(self._read_range, itertools.repeat(source), starts.tolist(), stops.tolist()))
-        self.layout.count_bytes(sum(map(len, buffers)))
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
 
@@ -256,10 +253,7 @@ class SpanPages:
             reader = pq.ParquetReader()
             options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
             reader.open(source, metadata=metadata, **options)
-            byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
-            row_byte_count = float(byte_count) / sum(metadata.row_group(index).num_rows for index in self.row_groups)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
-                self.layout.count_bytes(round(row_byte_count * len(batch)))
                 yield reader, batch.column(name)
 
     def _read_range(self, source: pa.NativeFile, start: int, stop: int) -> pa.Buffer:

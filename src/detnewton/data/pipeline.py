@@ -170,6 +170,7 @@ class SplitPipeline:
                     self._splits[index].source = source
                 else:
                     self._splits[index] = PipelineSplit(index, source, self._cache.get_split(source, columns))
+                self._splits[index].cached.adopt_expectation(source)
             for split in previous.values():
                 self._leave_scan(split)
             for split in self._splits.values():
@@ -192,6 +193,13 @@ class SplitPipeline:
                 cached.is_resident or any(s.cached is cached and s.needs_load() for s in self._splits.values())
                 for cached in self._cache.find_splits(source, settings)
             )
+
+    def list_loading_sources(self) -> list[SplitSource]:
+        """Return the sources whose first load is running or queued, or none while a load is stalled."""
+        with self._condition:
+            if any(load.owner and load.is_stalled for load in self._loads.values()):
+                return []
+            return [split.source for split in self._splits.values() if not split.cached.summary and split.needs_load()]
 
     def estimate_capacity(self) -> int:
         """Return how many bytes of files fit in memory, judging by the splits that were loaded last."""
@@ -380,19 +388,17 @@ class SplitPipeline:
         cached, failure, parser_byte_count = load.cached, None, load.parser_byte_count
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
-        reader = SplitReader(
-            source._replace(corrections=cached.corrections),
-            *cached.key.columns,
-            is_direct=is_direct,
-            count_bytes=self._count_read_bytes,
-            decode_semaphore=self._decode_semaphore,
-        )
-        is_verified = False
+        source = source.count_reads(self.count_read_bytes)._replace(corrections=cached.corrections)
+        reader = SplitReader(source, *cached.key.columns, is_direct=is_direct, decode_semaphore=self._decode_semaphore)
+        is_decoding = False
         try:
-            source.verify_files()
+            # A repeated read is compared with the content hashes of the verified chunks instead.
+            reader.source = source._replace(
+                verification=None if cached.summary else cached.verification
+            ).start_reading()
             if not load.has_passed_checks:
                 self._check_files(load, source, parser_byte_count)
-            is_verified = True
+            is_decoding = True
             self._load_split(load, reader)
         except _LoadCancelledError:
             pass
@@ -400,14 +406,14 @@ class SplitPipeline:
             logger.debug("cannot load %s", source.files[0].path, exc_info=True)
             error.__context__ = error.__cause__ = None  # Tracebacks hold the chunk's arrays.
             failure = LoadFailure(error.with_traceback(None), SplitSize())
-            if is_verified:
+            if is_decoding:
                 failure = LoadFailure(*source.attribute_failure(reader.explain_error(error), reader.measure_size()))
         if cached.batch_byte_count:
             _trim_heap()  # The last batch is freed after its last chunk.
         with self._condition:
             del self._loads[cached]
             self._cache.release_bytes(load.parser_byte_count)
-            if load.owner and failure and load.owner.source.age == source.age:
+            if load.owner and failure and _has_same_expectation(load.owner.source, source):
                 load.owner.failure, load.owner.is_finished = failure, False
                 self._leave_scan(load.owner)
                 cached.chunks.clear()
@@ -476,8 +482,10 @@ class SplitPipeline:
             if is_needed:
                 self._load_chunk(load, reader, index, chunk)
         if cached.summary is None:
-            reader.check_unchanged()
+            reader.source.verify_reads(partial(self._record_progress, load, 0, 0.0))
         with self._condition:
+            if cached.verification and not cached.verification.is_passed:
+                raise _LoadCancelledError  # A preloaded split has been allocated meanwhile.
             if chunk_count != len(cached.chunk_summaries):
                 raise self._reject_change(cached)
             cached.has_exact_features = reader.has_exact_features
@@ -620,7 +628,7 @@ class SplitPipeline:
             if load.reserved_byte_count
         )
 
-    def _count_read_bytes(self, byte_count: int) -> None:
+    def count_read_bytes(self, byte_count: int) -> None:
         with self._condition:
             self.read_byte_count += byte_count
 
@@ -653,6 +661,12 @@ class SplitPipeline:
 
 def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
     return [(load.parser_byte_count, load.is_stalled) for load in loads]
+
+
+def _has_same_expectation(first: SplitSource, second: SplitSource) -> bool:
+    """Otherwise the failure of one is not that of the other: a preload's may be due to a stale copy."""
+    digests = {source.verification.digest if source.verification else 0 for source in (first, second)}
+    return first.age == second.age and len(digests) == 1
 
 
 def _is_unchanged(split: PipelineSplit, source: SplitSource, columns: ColumnKey) -> bool:

@@ -1,4 +1,4 @@
-"""The byte ranges of a remote Parquet file that a reader needs: the footer, and the selected column chunks."""
+"""The byte ranges of a Parquet file that a reader needs: the footer, and the selected column chunks."""
 
 import itertools
 import threading
@@ -13,6 +13,7 @@ import pyarrow as pa
 from detnewton.data.data_file import DataFile
 from detnewton.data.downloads import ReadAhead, download_range
 from detnewton.data.parquet_pages import ParquetLayout
+from detnewton.formats.block_lists import HASH_PAGE_BYTES
 from detnewton.numerics.tile_memory import TileMemory
 
 _TRAILER_BYTES = 8
@@ -37,12 +38,43 @@ class SpanInput(NamedTuple):
 
 def read_tail(file: DataFile) -> bytes:
     """Return the file's last bytes, which include the footer if it has a valid one."""
-    if file.tail or file.size <= _SMALL_FILE_BYTES:
-        return file.tail or download_range(file, 0, file.size)
+    if file.tail:
+        return file.tail
+    if file.is_local:
+        return _read_local_tail(file)
+    if file.size <= _SMALL_FILE_BYTES:
+        return download_range(file, 0, file.size)
+    page_hashes, file = file.observer.page_hashes, file.hash_reads(None)
     with _footer_locks_lock:
         lock = _footer_locks.setdefault(file, threading.Lock())
     with lock:
-        return _read_footer(file)
+        tail = _read_footer(file)
+    if page_hashes:  # The excess of a predicted footer would add the last row group's block to every split.
+        tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
+        page_hashes.add_bytes(file.size - len(tail), memoryview(tail))
+    return tail
+
+
+def measure_footer(file: DataFile, tail: bytes) -> int:
+    """Return the size of the footer with its trailer, or only that of the trailer if it is invalid."""
+    footer_size = int.from_bytes(tail[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
+    return (
+        footer_size
+        if tail.endswith((b"PAR1", b"PARE")) and footer_size <= file.size
+        else min(_TRAILER_BYTES, file.size)
+    )
+
+
+def _align_offset(offset: int) -> int:
+    return offset - offset % HASH_PAGE_BYTES
+
+
+def _read_local_tail(file: DataFile) -> bytes:
+    """Arrow would read the last 64 KiB, whatever the footer's size."""
+    with file.open_input() as source:
+        trailer: bytes = source.read_at(_TRAILER_BYTES, max(file.size - _TRAILER_BYTES, 0))
+        footer_size = measure_footer(file, trailer)
+        return bytes(source.read_at(footer_size - len(trailer), file.size - footer_size)) + trailer
 
 
 @lru_cache(maxsize=16)
@@ -51,8 +83,7 @@ def _read_footer(file: DataFile) -> bytes:
     predicted_size = max(_footer_sizes.copy(), default=_SMALL_FILE_BYTES + int(_FIRST_TAIL_SHARE * file.size))
     start = max(file.size - predicted_size - _TAIL_MARGIN_BYTES, 0)
     tail = download_range(file, start, file.size)
-    footer_size = int.from_bytes(tail[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
-    if not tail.endswith(b"PAR1") or footer_size > file.size:
+    if (footer_size := measure_footer(file, tail)) == _TRAILER_BYTES:
         return tail
     _footer_sizes.append(footer_size)
     return download_range(file, file.size - footer_size, start) + tail
@@ -66,7 +97,9 @@ def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list
     if len(tail) == file.size:
         return [SpanInput(partial(pa.BufferReader, tail), file.size)] * len(spans)
     span_ranges = [layout.list_chunk_ranges(row_groups, names) or [(0, 0)] for row_groups in spans]
-    read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
+    chunk_ranges, page_hashes = list(itertools.chain(*span_ranges)), file.observer.page_hashes
+    requested_ranges = page_hashes.expand_ranges(chunk_ranges) if page_hashes and names else ()
+    read_ahead = ReadAhead(file, chunk_ranges, tail=tail, requested_ranges=requested_ranges)
     return [
         SpanInput(
             partial(read_ahead.open_input, start),

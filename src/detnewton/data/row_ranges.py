@@ -1,16 +1,12 @@
 """The rows of a file that belong to one split."""
 
-import bisect
 from collections.abc import Iterator
 from dataclasses import replace
 
 import pyarrow as pa
 
 from detnewton.data.tables import RowSpan, TableFile
-from detnewton.formats.splits import Split
-
-_ALIGNMENT_TOLERANCE = 0.25
-"""A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
+from detnewton.formats.splits import Split, find_part_rows
 
 
 def read_split_spans(table: TableFile, names: list[str], split: Split | None) -> Iterator[RowSpan]:
@@ -21,9 +17,9 @@ def read_split_spans(table: TableFile, names: list[str], split: Split | None) ->
     spans = list(table.read_spans([]))
     bounds = [span.first_row for span in spans[:1]] + [span.first_row + span.row_count for span in spans]
     if spans:
-        start, stop = (_find_bound(bounds, part, split.part_count) for part in (split.part, split.part + 1))
-        selected = table.select_rows(range(start, stop)) if table.select_rows else table
-        yield from filter(None, (slice_span(span, start, stop) for span in selected.read_spans(names)))
+        rows = find_part_rows(bounds, split)
+        selected = table.select_rows(rows) if table.select_rows else table
+        yield from filter(None, (slice_span(span, rows.start, rows.stop) for span in selected.read_spans(names)))
 
 
 def slice_span(span: RowSpan, start: int, stop: int) -> RowSpan | None:
@@ -57,13 +53,3 @@ def _slice_batches(batches: Iterator[pa.Array], offset: int, row_count: int, nam
                 return
         offset = max(offset - len(batch), 0)
     raise ValueError(f"column {name!r} ends {row_count} rows before the row count that the footer states")
-
-
-def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
-    if part_count == len(span_bounds) - 1:
-        return span_bounds[part]
-    row_count = span_bounds[-1] - span_bounds[0]
-    exact = span_bounds[0] + row_count * part // part_count
-    index = bisect.bisect_left(span_bounds, exact)
-    nearest = min(span_bounds[max(index - 1, 0) : index + 1], key=lambda bound: abs(bound - exact))
-    return nearest if abs(nearest - exact) <= _ALIGNMENT_TOLERANCE * (row_count // part_count) else exact

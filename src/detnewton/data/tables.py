@@ -56,7 +56,6 @@ def open_table(
     dialect: CsvDialect,
     *,
     empty_rows: EmptyRows = EmptyRows.OMIT,
-    count_bytes: Callable[[int], object] = int,
     default_lengths: Mapping[str, int] | None = None,
     input_names: Collection[str] | None = None,
     max_span_bytes: int = MAX_SPAN_BYTES,
@@ -67,7 +66,7 @@ def open_table(
     folded name. Columns are requested by any name that `resolve_name` accepts. `empty_rows` applies to CSV files.
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
-    table = open_stored_table(file, dialect, empty_rows, count_bytes, max_span_bytes)
+    table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -135,7 +134,6 @@ def open_stored_table(
     file: DataFile,
     dialect: CsvDialect,
     empty_rows: EmptyRows = EmptyRows.OMIT,
-    count_bytes: Callable[[int], object] = int,
     max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
@@ -145,7 +143,7 @@ def open_stored_table(
             "convert or rename it, with a leading '.' if it is not data"
         )
     if file.format is FileFormat.PARQUET:
-        return _open_parquet(file, count_bytes)
+        return _open_parquet(file)
     file = file.buffer_ends()
     is_csv = file.format is FileFormat.CSV
     table = open_csv(file, dialect, empty_rows, max_span_bytes) if is_csv else _open_arrow(file, max_span_bytes)
@@ -235,18 +233,16 @@ def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.Parquet
 
 
 def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
-    """Return a reader of the metadata, and the last bytes of a remote file, which need not be requested again."""
-    tail = b"" if file.is_local else read_tail(file)
-    with file.open_input() if file.is_local else pa.BufferReader(tail) as source:
+    """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
+    with pa.BufferReader(tail := read_tail(file)) as source:
         reader = _open_parquet_reader(source)
     check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail
 
 
-def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> TableFile:
+def _open_parquet(file: DataFile) -> TableFile:
     footer, tail = _read_footer(file)
     metadata, schema = footer.metadata, footer.schema_arrow
-    count_bytes(metadata.serialized_size)
     # Arrow silently drops the rows beyond a row group's count.
     group_row_count = sum(metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
     if group_row_count < metadata.num_rows:
@@ -255,7 +251,7 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
         leaf_indexes.setdefault(column_path[0], []).append(index)
-    layout = ParquetLayout(file, tail, metadata, leaf_indexes, count_bytes)
+    layout = ParquetLayout(file, tail, metadata, leaf_indexes)
 
     def read_columns(
         open_input: Callable[[], pa.NativeFile], row_groups: list[int], row_count: int, names: list[str]
@@ -269,13 +265,11 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
                 table = reader.read_row_groups(row_groups, indexes, use_threads=False)
                 if table.num_rows != row_count:
                     raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
-                groups = map(metadata.row_group, row_groups)
-                count_bytes(sum(group.column(index).total_compressed_size for group in groups for index in indexes))
                 yield from map(table.column, selected)
 
     def read_spans(rows: range, names: list[str]) -> Iterator[RowSpan]:
         spans = {
-            span: groups for span, groups in _merge_row_groups(metadata) if span.start in rows or rows.start in span
+            span: groups for span, groups in merge_row_groups(metadata) if span.start in rows or rows.start in span
         }
         inputs = plan_inputs(layout, spans.values(), names)
         for (span, row_groups), (open_input, byte_count, receive) in zip(spans.items(), inputs, strict=True):
@@ -289,7 +283,7 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
 
 
-def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:
+def merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:
     """Yield the rows and the row groups of each span."""
     first_row = row_count = 0
     row_groups = []

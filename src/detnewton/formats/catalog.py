@@ -1,12 +1,14 @@
 """What the leader knows of a retrain's snapshots before any worker has answered."""
 
+from functools import cached_property
+
 import msgspec
 
-from detnewton.formats.fingerprints import SAMPLED_PREFIX
+from detnewton.formats.fingerprints import SAMPLED_PREFIX, is_sequential
 from detnewton.formats.splits import ShardExpectation
 
 
-class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     """One snapshot's shards and, where the leader can list them, their files with their versions. Every age is 0."""
 
     snapshot: str
@@ -18,16 +20,28 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """By `FileEntry.site`: the listing digest of its files."""
     change_digests: dict[str, str] = {}
     """The same with the change times. A worker that finds these in the root's path reads the leader's storage."""
+    block_lists: dict[str, str] = {}
+    """The manifest's, by fingerprint."""
 
-    @property
+    @cached_property
     def has_shard_fingerprints(self) -> bool:
         """Whether the manifest has only one fingerprint for a whole shard."""
         return any(shard.fingerprint and not shard.file_fingerprints for shard in self.shards)
 
-    @property
+    @cached_property
     def has_sampled_fingerprints(self) -> bool:
         fingerprints = (item for shard in self.shards for item in (shard.file_fingerprints or {}).values())
         return any(fingerprint.startswith(SAMPLED_PREFIX) for fingerprint in fingerprints)
+
+    @cached_property
+    def has_sequential_fingerprints(self) -> bool:
+        return any(is_sequential(item) for shard in self.shards for item in (shard.file_fingerprints or {}).values())
+
+    @cached_property
+    def has_authority(self) -> bool:
+        """Whether the manifest or the root decides every file's content, without any worker's fingerprints."""
+        is_listed = all(shard.files or shard.file_fingerprints for shard in self.shards)
+        return is_listed and not (self.has_shard_fingerprints or self.has_sampled_fingerprints)
 
 
 class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):

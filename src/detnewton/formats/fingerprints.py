@@ -1,7 +1,11 @@
 """The text of fingerprints.
 
-A file's fingerprint is `BYTES:HASH`, where the hash covers every byte. The two kinds with a prefix may omit bytes, so
-they can reject a copy, but never verify one:
+Two kinds cover every byte of a file:
+
+- `paged:BYTES:HASH`, where the hash is that of the hashes of its pages, which can be read in any order.
+- The sequential `BYTES:HASH`, in a manifest of format version 2 or 3. It takes a read of its own.
+
+The other two may omit bytes, so they can reject a copy, but never verify one:
 
 - `sampled:BYTES:HASH[:LABEL_NAME_HASH:LABEL_HASH]`, of a large Parquet file in a manifest of format version 1 or 2.
 - `shard:HASH:LISTING_DIGEST`, on the first file of a shard whose manifest has no fingerprint for each file.
@@ -11,6 +15,7 @@ from collections.abc import Iterable
 
 import xxhash
 
+PAGED_PREFIX = "paged:"
 SAMPLED_PREFIX = "sampled:"
 SHARD_PREFIX = "shard:"
 
@@ -21,7 +26,11 @@ def format_fingerprint(byte_count: int, content_hash: str, label: str = "", labe
 
 
 def get_byte_count(fingerprint: str) -> int:
-    return int(fingerprint.removeprefix(SAMPLED_PREFIX).partition(":")[0])
+    return int(fingerprint.removeprefix(PAGED_PREFIX).removeprefix(SAMPLED_PREFIX).partition(":")[0])
+
+
+def is_sequential(fingerprint: str) -> bool:
+    return fingerprint[:1].isdigit()
 
 
 def has_same_samples(first: str, second: str) -> bool:

@@ -1,5 +1,6 @@
 """A snapshot's files, and the splits into which the leader divides them."""
 
+import bisect
 import math
 from collections.abc import Sequence
 
@@ -9,6 +10,8 @@ from detnewton.formats.conventions import Convention
 
 MAX_ERROR_LENGTH = 2000
 """Of the cause that a worker reports for a file."""
+_ALIGNMENT_TOLERANCE = 0.25
+"""A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
 
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -53,6 +56,21 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def byte_count(self) -> float:
         packed_byte_count = sum(file.byte_count for file in self.packed_files) if self.packed_files else 0
         return self.file.byte_count / self.part_count + packed_byte_count
+
+
+def find_part_rows(span_bounds: list[int], split: Split) -> range:
+    """Return the rows of `split`, given the first row of each span of its file and the row after the last."""
+    return range(*(_find_bound(span_bounds, part, split.part_count) for part in (split.part, split.part + 1)))
+
+
+def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
+    if part_count == len(span_bounds) - 1:
+        return span_bounds[part]
+    row_count = span_bounds[-1] - span_bounds[0]
+    exact = span_bounds[0] + row_count * part // part_count
+    index = bisect.bisect_left(span_bounds, exact)
+    nearest = min(span_bounds[max(index - 1, 0) : index + 1], key=lambda bound: abs(bound - exact))
+    return nearest if abs(nearest - exact) <= _ALIGNMENT_TOLERANCE * (row_count // part_count) else exact
 
 
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):

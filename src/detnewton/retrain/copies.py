@@ -1,4 +1,4 @@
-"""Applies the verification of copies to one retrain: a worker's holdings have only its verified copies."""
+"""Applies the verification of copies to one retrain: a worker's holdings have only the copies that it may load."""
 
 from collections.abc import Collection, Iterable, Iterator
 
@@ -11,7 +11,7 @@ from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.scheduler.comparison import SnapshotComparison
-from detnewton.scheduler.messages import FingerprintReport, SnapshotFingerprints
+from detnewton.scheduler.messages import Allocation, FingerprintReport, SnapshotFingerprints
 from detnewton.scheduler.shard_verdict import RootHash
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
@@ -60,6 +60,7 @@ class CopyCheck:
     def add_inventory(self, worker: Worker) -> list[str]:
         """Return the snapshots that it has found in the root's path, but whose files are not those of the root."""
         snapshots, repeated_snapshots = [], worker.inventory.repeated_snapshots if worker.inventory else []
+        self.comparisons[0].schema_paths[worker] = worker.inventory.schema_paths if worker.inventory else []
         for comparison, holding in zip(self.comparisons, worker.holdings, strict=True):
             comparison.set_holding(worker, holding, comparison.catalog.snapshot in repeated_snapshots)
             if holding.is_root_path and worker in comparison.holdings:
@@ -172,6 +173,14 @@ class CopyCheck:
         if worker in comparison.root_readers:
             return 0
         return combine_fingerprints(map(comparison.get_expected_fingerprint, split.files))
+
+    def attach_fingerprints(self, allocation: Allocation) -> Allocation:
+        """Return `allocation` with the fingerprints and blocks that its worker compares its reads with."""
+        worker, tasks = self._workers[allocation.worker], list(allocation.tasks)
+        for index, task in enumerate(tasks):
+            if task.split and (task.fingerprint_digest or self.comparisons[task.age].catalog.block_lists):
+                tasks[index] = replace(task, split=self.comparisons[task.age].attach_fingerprints(worker, task.split))
+        return replace(allocation, tasks=tasks)
 
     def contradicts_table(self, table: SplitTable) -> bool:
         if any(map(SnapshotComparison.has_other_byte_counts, self.comparisons, table.tables)):

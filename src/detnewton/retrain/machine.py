@@ -126,6 +126,8 @@ class RetrainMachine:
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
+            sequential_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sequential_fingerprints],
+            authority_snapshots=[c.snapshot for c in catalogs if c.has_authority],
             has_local_steps=get_method(settings).uses_local_steps and not get_method(settings).always_pools,
         )
         registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
@@ -178,12 +180,12 @@ class RetrainMachine:
         if supervisor := self.members.supervisor:
             supervisor.measured_sizes |= sizes
 
-    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], tuple[str, str, bool]]) -> None:
-        """Answer a `Fingerprint` instruction. Each result has the fields of `FingerprintResult`."""
-        for (snapshot, file), (fingerprint, error, is_stalled) in results.items():
+    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], RootHash]) -> None:
+        """Answer a `Fingerprint` instruction."""
+        for (snapshot, file), result in results.items():
             comparison = self._copies.comparisons[self.assignment.snapshots.index(snapshot)]
-            cause = error and f"the leader cannot read {error}"
-            comparison.set_root_hash(file, RootHash(fingerprint, cause, is_stalled))
+            cause = result.error and f"the leader cannot read {result.error}"
+            comparison.set_root_hash(file, result._replace(error=cause))
 
     def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -455,7 +457,7 @@ class RetrainMachine:
             return
         digest = supervisor.collector.request.tag.request_digest
         if allocations := supervisor.scheduler.take_allocations(supervisor.layout_id, digest):
-            self._instructions.append(Allocate(allocations))
+            self._instructions.append(Allocate(list(map(self._copies.attach_fingerprints, allocations))))
         if splits := supervisor.take_unmeasured_splits():
             self._instructions.append(Measure(splits))
 

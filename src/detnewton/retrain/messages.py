@@ -62,6 +62,10 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Those whose manifest has sampled fingerprints."""
     shard_fingerprint_snapshots: list[str] = []
     """Those whose manifest has only one fingerprint for a whole shard."""
+    sequential_fingerprint_snapshots: list[str] = []
+    """Those whose manifest has sequential fingerprints."""
+    authority_snapshots: list[str] = []
+    """Those with `Catalog.has_authority`. A copy of them is hashed only when it is loaded."""
     has_local_steps: bool = True
     """Whether workers may be asked for their own Newton steps, for whose matrices they reserve memory."""
 

@@ -2,8 +2,11 @@
 
 from collections import ChainMap, defaultdict
 
+from msgspec.structs import replace
+
+from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.splits import FileEntry
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.scheduler.messages import Holding, ShardFingerprints, SnapshotFingerprints
 from detnewton.scheduler.readers import list_shard_names
 from detnewton.scheduler.registry import ShardRegistry
@@ -29,6 +32,8 @@ class SnapshotComparison:
         self.reports: dict[Worker, SnapshotFingerprints] = {}
         self.root_readers: dict[Worker, Holding] = {}
         """The workers whose files are those that the leader has listed. They need no fingerprints."""
+        self.schema_paths: dict[Worker, list[str]] = {}
+        """Of the inventories, if this is the newest snapshot."""
         self._root_failures: dict[FileEntry, RootHash] = {}
         self._listing_digests: dict[Worker, str] = {}
         self._shards = {shard.shard: shard for shard in catalog.shards}
@@ -110,9 +115,21 @@ class SnapshotComparison:
             return file.fingerprint
         return self.verdicts[file.shard].expected_fingerprints.get(file.path, "") if file.shard in self.verdicts else ""
 
+    def attach_fingerprints(self, worker: Worker, split: Split) -> Split:
+        """Return `Task.split`: each file has its expected fingerprint, then a space and the blocks that are needed."""
+        files = []
+        for file in split.files:
+            fingerprint = file.fingerprint if worker in self.root_readers else self.get_expected_fingerprint(file)
+            block_list = self.catalog.block_lists.get(fingerprint, "")
+            if not block_list and file.shard in self.verdicts:
+                block_list = self.verdicts[file.shard].root_block_lists.get(fingerprint, "")
+            files.append(replace(file, fingerprint=f"{fingerprint} {select_regions(block_list, split)}".rstrip()))
+        return replace(split, file=files[0], packed_files=tuple(files[1:]))
+
     def is_verified(self, worker: Worker, file: FileEntry) -> bool:
         verdict = self.verdicts.get(file.shard)
-        return verdict is not None and worker in self.reports and file.path in verdict.verified_paths.get(worker, ())
+        is_current = worker in self.reports or (self.catalog.has_authority and file.shard not in self._changed_shards)
+        return verdict is not None and is_current and file.path in verdict.verified_paths.get(worker, ())
 
     def find_rejections(self, worker: Worker) -> dict[FileEntry, str]:
         verdicts = filter(None, map(self.verdicts.get, sorted(self._list_held_shards(worker))))
@@ -171,8 +188,10 @@ class SnapshotComparison:
         for worker, files in sorted(holders.items(), key=lambda item: item[0].name):
             reports = self.reports[worker].shards if worker in self.reports else None
             report = (reports or {}).get(name, _NO_REPORT)
-            copies.append(ShardCopy(worker, files, report, self.get_listing_digest(worker)))
-        verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies)
+            copies.append(
+                ShardCopy(worker, files, report, self.get_listing_digest(worker), self.schema_paths.get(worker, []))
+            )
+        verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies, self.catalog)
         if root_files:
             return verifier.verify_root_shard(ChainMap(self.root_hashes, self._root_failures))
         return verifier.verify_unlisted_shard(self.registry, self._find_obstacle(name))

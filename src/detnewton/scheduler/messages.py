@@ -56,7 +56,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
 
 class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
     files: dict[str, str]
-    """By path. A file that is neither here nor in `errors` is still being hashed."""
+    """By path. A file that is neither here nor in `errors` is still being hashed, or is verified by its loads."""
     fingerprint: str = ""
     file_count: int = 0
     """`fingerprint` is that of `file_count` files together, for a manifest that has none for each file."""
@@ -66,6 +66,10 @@ class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By path: why a file cannot be hashed. The worker keeps trying."""
     stalled_paths: list[str] = []
     """Those of `errors` whose read has not failed, and may still return."""
+    sequential_files: dict[str, str] = {}
+    """By path: the sequential fingerprints, for an authority that has such."""
+    footers: dict[str, str] = {}
+    """By path: the last region of the block list, for those of `Inventory.schema_paths` that are not in `files`."""
 
 
 class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
@@ -105,7 +109,10 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age: int
     key: int
     split: Split | None
-    """None if the worker knows the split of `key`, and need not report a summary that it has reported before."""
+    """None if the worker knows the split of `key`, and need not report a summary that it has reported before.
+
+    Each `FileEntry.fingerprint` is the expected one, and may be followed by a space and a block list.
+    """
     fingerprint_digest: int = 0
     """`combine_fingerprints` of what the worker's copies must have, or 0 if it must read the root's files."""
 

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_same_samples
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_same_samples, is_sequential
 from detnewton.formats.registrations import ShardRegistration
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.scheduler.messages import ShardFingerprints
@@ -21,6 +22,7 @@ class RootHash(NamedTuple):
     fingerprint: str = ""
     error: str = ""
     is_stalled: bool = False
+    block_list: str = ""
 
 
 class ShardCopy(NamedTuple):
@@ -31,13 +33,18 @@ class ShardCopy(NamedTuple):
     report: ShardFingerprints
     listing_digest: str
     """Empty unless the listing is current, and has the marker."""
+    schema_paths: list[str]
+    """Those of its inventory, if this is the newest snapshot."""
 
 
 @dataclass
 class ShardVerdict:
     expected_fingerprints: dict[str, str] = field(default_factory=dict)
     """By path, where known."""
+    root_block_lists: dict[str, str] = field(default_factory=dict)
+    """By fingerprint: those that the leader has computed."""
     verified_paths: dict[Worker, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """The copies that may be loaded. Each load compares the bytes that it reads with `expected_fingerprints`."""
     rejections: dict[Worker, dict[FileEntry, str]] = field(default_factory=lambda: defaultdict(dict))
     """The causes. A copy that is neither verified nor rejected is pending."""
     stalled_copies: set[tuple[Worker, FileEntry]] = field(default_factory=set)
@@ -63,7 +70,10 @@ class ShardVerdict:
 class ShardVerifier:
     """Call `verify_root_shard` or `verify_unlisted_shard` once."""
 
-    def __init__(self, shard: ShardExpectation, root_files: Mapping[str, FileEntry], copies: list[ShardCopy]) -> None:
+    def __init__(
+        self, shard: ShardExpectation, root_files: Mapping[str, FileEntry], copies: list[ShardCopy], catalog: Catalog
+    ) -> None:
+        self._catalog = catalog
         self._shard = shard
         self._root_files = root_files
         self._copies = copies
@@ -80,6 +90,7 @@ class ShardVerifier:
                 continue
             root_hash = root_hashes.get(root_file := self._root_files[path], RootHash())
             verdict.expected_fingerprints[path] = root_hash.fingerprint
+            verdict.root_block_lists[root_hash.fingerprint] = root_hash.block_list
             if any(file.byte_count == root_file.byte_count for _, file in holders):
                 verdict.root_files.append(root_file)
             for copy, file in holders:
@@ -210,11 +221,11 @@ class ShardVerifier:
             for copy, file in holders:
                 if verdict.lister and not expected:
                     self._reject_file(copy, file, f"file {path} of worker {copy.worker.name!r} is not registered")
-                elif _contradicts_fingerprint(copy, file, expected):
+                elif _contradicts_fingerprint(copy, file, expected) or self._has_other_footer(copy, path, expected):
                     self._reject_changed_file(copy, file, authority)
                 elif error := copy.report.errors.get(path):
                     self._reject_file(copy, file, error, path in copy.report.stalled_paths)
-                elif expected and path in copy.report.files:
+                elif expected and (path in copy.report.files or not self._needs_report(copy, path)):
                     verdict.verified_paths[copy.worker].add(path)
                     is_verified |= copy.worker.is_connected
                     if (root_file := self._root_files.get(path)) and root_file.byte_count != file.byte_count:
@@ -225,6 +236,18 @@ class ShardVerifier:
             if is_pending and not is_verified:
                 verdict.awaited_files.append(holders[0][1])
         return verdict
+
+    def _needs_report(self, copy: ShardCopy, path: str) -> bool:
+        """No load verifies the columns or the input error that an inventory states."""
+        inventory = copy.worker.inventory
+        has_unverified_schema = path in copy.schema_paths and path not in copy.report.footers
+        return not self._catalog.has_authority or has_unverified_schema or bool(inventory and inventory.is_input_error)
+
+    def _has_other_footer(self, copy: ShardCopy, path: str, expected: str) -> bool:
+        if not (expected and (footer := copy.report.footers.get(path))):
+            return False
+        block_list = self._catalog.block_lists.get(expected) or self._verdict.root_block_lists.get(expected, "")
+        return footer != block_list.rpartition(" ")[2]
 
     def _group_open_copies(self) -> dict[str, list[tuple[ShardCopy, FileEntry]]]:
         """Return the copies that are not rejected, by path. A file that the root's listing lacks is not a copy."""
@@ -258,4 +281,5 @@ def _contradicts_fingerprint(copy: ShardCopy, file: FileEntry, expected: str) ->
         return True
     if expected.startswith(SAMPLED_PREFIX):
         return not has_same_samples(copy.report.samples.get(file.path, expected), expected)
-    return copy.report.files.get(file.path, expected) != expected
+    reported = copy.report.sequential_files if is_sequential(expected) else copy.report.files
+    return reported.get(file.path, expected) != expected

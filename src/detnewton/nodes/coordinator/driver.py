@@ -8,7 +8,7 @@ from functools import partial
 from typing import TypeVar
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
-from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
+from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
@@ -31,6 +31,7 @@ from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason, WorkerIdentity
 from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.shard_verdict import RootHash
 
 T = TypeVar("T")
 Event = Callable[[Members, float], None]
@@ -189,10 +190,10 @@ class MachineDriver:
         """A file that cannot be read delays no other, and is read again until it can."""
         cache, requests = FingerprintCache(), dict[tuple[str, FileEntry], FingerprintRequest]()
 
-        def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], FingerprintResult]:
+        def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], RootHash]:
             requests.update((item, FingerprintRequest((files.locate_file(*item),))) for item in added)
             pairs = zip(list(requests), cache.poll_results(list(requests.values())), strict=True)
-            results = {item: result for item, result in pairs if result is not None}
+            results = {item: RootHash(r.fingerprint, r.error, r.is_stalled, r.block_list) for item, r in pairs if r}
             for item in (item for item, result in results.items() if result.fingerprint):
                 del requests[item]
             return results

@@ -21,7 +21,13 @@ from detnewton.data.listing import (
     has_marker,
     list_snapshot_files,
 )
-from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
+from detnewton.data.manifest import (
+    MANIFEST_FILE_NAME,
+    ManifestFile,
+    StoredManifestEntry,
+    read_manifest_file,
+    separate_block_lists,
+)
 from detnewton.data.names import SUCCESS_MARKER, parse_file_name
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
@@ -395,6 +401,7 @@ def _build_snapshot(
     manifest_digest: str = "",
 ) -> Snapshot:
     prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
+    stored_manifest, block_lists = separate_block_lists(stored_manifest)
     suffix = encode_array(stored_manifest)
     identity = b"".join([prefix, files.identities, suffix])
     digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
@@ -404,5 +411,6 @@ def _build_snapshot(
         digest=digest,
         site_digests=compute_site_digests(files.entries),
         change_digests=compute_site_digests(files.entries, compute_change_digest),
+        block_lists=block_lists,
     )
     return Snapshot(catalog, files, identity, is_marked, manifest_digest)

@@ -13,15 +13,16 @@ from msgspec.structs import replace
 
 from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
-from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerification
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
+from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
@@ -88,10 +89,15 @@ class SplitHost:
         else:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
-        sources = dict(enumerate(map(self._build_own_source, splits), -len(splits)))
+        sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
         self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
+
+    def list_preloading_files(self) -> list[DataFile]:
+        """Return the files whose fingerprints a preload is about to supply."""
+        sources = (source for source in self._pipeline.list_loading_sources() if source.split.part_count == 1)
+        return [file for s in sources if s.verification and not s.verification.digest for file in s.files]
 
     def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey) -> None:
         assignment = self._assignment
@@ -164,17 +170,23 @@ class SplitHost:
 
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
-        split, snapshot, cache = item.split, self._assignment.snapshots[item.age], self._fingerprints
-        verification: Callable[[], None] | None = None
-        if item.fingerprint_digest:
-            files = self.listing.find_files(snapshot, split)
-            if not (copy_verification := CopyVerification(cache, files, item.fingerprint_digest)).is_passed:
-                verification = copy_verification
-        else:
-            files, label = self.listing.locate_root_files(snapshot, split), self._assignment.data_settings.label
-            if any(entry.fingerprint for entry in split.files):
-                verification = ManifestVerification(cache, self.listing.location, snapshot, label, split.files, files)
-        return SplitSource(split, files, snapshot, item.age, item.is_backup, verification)
+        split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
+        find_files = self.listing.find_files if digest else self.listing.locate_root_files
+        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_backup)
+        is_expected = digest or any(entry.fingerprint for entry in split.files)
+        return self._add_verification(source, digest) if is_expected else source
+
+    def _build_preload_source(self, item: AllocatedSplit) -> SplitSource:
+        return self._add_verification(self._build_own_source(item), None)
+
+    def _add_verification(self, source: SplitSource, digest: int | None) -> SplitSource:
+        assignment, listing = self._assignment, self.listing
+        is_copy = not listing.snapshots[source.snapshot].holding.is_root_path
+        needs_whole_files = is_copy and source.snapshot not in assignment.authority_snapshots
+        verification = SplitVerification(
+            self._fingerprints, listing.location, assignment.data_settings.label, source, digest, needs_whole_files
+        )
+        return source._replace(verification=verification)
 
     def _build_own_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of a split that is not allocated, from the files that this worker has now."""

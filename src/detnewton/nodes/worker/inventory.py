@@ -1,6 +1,6 @@
 """What a worker finds in its storage for one window."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
@@ -86,6 +86,8 @@ class Storage:
     marker: str
     is_private: bool = False
     """The worker has a data directory of its own. Its files are copies, whatever their names and times."""
+    count_bytes: Callable[[int], None] | None = None
+    """It receives the size of each read of a schema."""
 
     def list_window(self, assignment: Assignment, previous: Listing, has_failures: bool = False) -> Listing:
         """Block until the storage has answered. Errors are part of the result.
@@ -122,10 +124,12 @@ class Storage:
         if previous.feature_names and previous.snapshots[name] == newest:
             listing.schema_paths, listing.unselected_names = previous.schema_paths, previous.unselected_names
             listing.feature_names, listing.row_group_byte_count = previous.feature_names, previous.row_group_byte_count
-        elif assignment.needs_feature_names and (files := list((newest.files or {}).values())):
+        elif assignment.needs_feature_names and newest.files:
+            counted_files = {path: file.count_reads(self.count_bytes) for path, file in newest.files.items()}
+            files = list(counted_files.values())
             try:
                 names, listing.unselected_names = find_feature_names(files, assignment.data_settings)
-                paths = _iterate_schema_paths(newest.files or {}, names, assignment.data_settings)
+                paths = _iterate_schema_paths(counted_files, names, assignment.data_settings)
                 listing.feature_names, listing.schema_paths = names, list(islice(paths, _SCHEMA_PATH_COUNT))
             except DetnewtonError as error:
                 listing.schema_error = error

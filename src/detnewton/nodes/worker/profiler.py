@@ -23,7 +23,7 @@ from detnewton.data.pipeline import (
 from detnewton.data.probes import MAX_STALLED_READ_COUNT, MAX_STALLED_READER_COUNT, probe_first_reads, probe_split
 from detnewton.data.profiling import profile_split
 from detnewton.data.snapshots import DataFile
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
@@ -57,7 +57,10 @@ class Profiler:
         """A split keeps its profile under another index."""
         jobs = {_get_job_key(job.source): job for job in self._jobs.values()}
         jobs, self._column_names = jobs if column_names == self._column_names else {}, column_names
-        self._jobs = {index: jobs.get(_get_job_key(item)) or _ProfileJob(item) for index, item in sources.items()}
+        self._jobs = {
+            index: jobs.get(_get_job_key(item)) or _ProfileJob(item.count_reads(self._pipeline.count_read_bytes))
+            for index, item in sources.items()
+        }
 
     def create_part(self, number: int, splits: list[int], is_supplement: bool) -> Callable[[], PartResult]:
         """Return the function that evaluates the part. It blocks, and leaves the splits that do not fit to the next."""
@@ -207,9 +210,8 @@ class _ProfileJob:
             self.completed_share += (_MAX_UNFINISHED_SHARE - self.completed_share) / (16 * len(names))
 
         profiles, whole, self.progress_time = [], self.source.split, time.monotonic()
-        if not self._pass_check(self.source.verify_files):
-            return
-        for file, entry in zip(self.source.files, whole.files, strict=True):
+        source = self.source.start_reading()
+        for file, entry in zip(source.files, whole.files, strict=True):
             if not self.is_needed():
                 return
             split = Split(entry, whole.part, whole.part_count)
@@ -222,13 +224,5 @@ class _ProfileJob:
                 size = SplitSize() if whole.packed_files else measure_split(file, split, settings)
                 self.failure = describe_failure(*self.source.attribute_failure(cause, size))
                 return
-        if self._pass_check(self.source.check_unchanged):
-            self.profile, self.completed_share = truncate_profile(merge_profiles(profiles), MAX_PROFILE_BYTES), 1.0
-
-    def _pass_check(self, check: Callable[[], None]) -> bool:
-        try:
-            check()
-        except DetnewtonError as error:
-            self.failure = describe_failure(error, SplitSize())
-            return False
-        return True
+        source.verify_reads(self.record_progress)
+        self.profile, self.completed_share = truncate_profile(merge_profiles(profiles), MAX_PROFILE_BYTES), 1.0

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from operator import attrgetter
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
@@ -43,12 +44,14 @@ class WorkerService:
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
         self.uplink = Uplink(self)
         self._loop = asyncio.get_running_loop()
-        self._storage = storage
         self._preload = preload
         self._state_changed, self._has_event, self._needs_listing = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: self._call_on_loop(self._has_event.set))
+        self._storage = replace(storage, count_bytes=self._pipeline.count_read_bytes)
         self._has_new_files = asyncio.Event()
-        self._fingerprints = FingerprintCache(lambda: self._call_on_loop(self._has_new_files.set))
+        self._fingerprints = FingerprintCache(
+            lambda: self._call_on_loop(self._has_new_files.set), self._pipeline.count_read_bytes
+        )
         self._memory = SessionMemory(itertools.count(time.time_ns() // 1000))
         self._host: SplitHost | None = None
         self._session: Session | None = None
@@ -203,7 +206,7 @@ class WorkerService:
                 name for name in listing.snapshots if self._storage.is_private or name in session.copied_snapshots
             ]
             reports, is_complete = await run_in_daemon_thread(
-                poll_reports, self._fingerprints, session.assignment, listing, snapshots
+                poll_reports, self._fingerprints, session.assignment, listing, snapshots, host.list_preloading_files()
             )
             pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
             timeout_seconds = None if is_complete else max(_FINGERPRINT_POLL_SECONDS, pause_seconds)
@@ -245,5 +248,7 @@ class WorkerService:
             file_count = len(host.listing.snapshots[snapshots[0]].files or ())
             logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
             if self._storage.is_private:
-                await run_in_daemon_thread(poll_reports, self._fingerprints, assignment, host.listing, snapshots)
+                while host.list_preloading_files():
+                    await wait_for_event(self._state_changed, _FINGERPRINT_POLL_SECONDS)
+                await run_in_daemon_thread(poll_reports, self._fingerprints, assignment, host.listing, snapshots, ())
         await self._state_changed.wait()

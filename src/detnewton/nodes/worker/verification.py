@@ -1,0 +1,185 @@
+"""Compares the bytes that a split's reader has received with the fingerprints that the leader expects."""
+
+from collections.abc import Callable
+
+from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.data.fingerprint import read_missing_pages
+from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
+from detnewton.data.listing import DataLocation, compute_change_digest, list_snapshot_files
+from detnewton.data.loading import SplitSource
+from detnewton.data.page_hashes import PageHashes
+from detnewton.data.snapshots import DataFile
+from detnewton.errors import InputError
+from detnewton.formats.block_lists import HashBlock, find_hash_pages, parse_blocks
+from detnewton.formats.fingerprints import (
+    PAGED_PREFIX,
+    SAMPLED_PREFIX,
+    SHARD_PREFIX,
+    combine_fingerprints,
+    has_same_samples,
+    is_sequential,
+)
+from detnewton.nodes.worker.failures import InvalidShardError
+from detnewton.nodes.worker.fingerprints import build_shard_request
+
+_MISMATCH_MESSAGE = "has changed: it differs from the manifest's fingerprint"
+
+
+class SplitVerification:
+    """A `Verification`. Each `FileEntry.fingerprint` of the split may be followed by a space and a block list."""
+
+    def __init__(
+        self,
+        cache: FingerprintCache,
+        location: DataLocation,
+        label: str,
+        source: SplitSource,
+        copy_digest: int | None,
+        needs_whole_files: bool = False,
+    ) -> None:
+        """`copy_digest` is `Task.fingerprint_digest`, or None if nothing is expected yet, because it is a preload.
+
+        With `needs_whole_files`, a preload also hashes the columns that it does not decode.
+        """
+        self._cache, self._location, self._label, self._source = cache, location, label, source
+        self._copy_digest, self._needs_whole_files = copy_digest, needs_whole_files
+        self._page_hashes: list[PageHashes] = []
+        self._passed_digest: int | None = None
+        self.digest = combine_fingerprints(self._list_fingerprints()) if copy_digest == 0 else copy_digest or 0
+
+    @property
+    def is_passed(self) -> bool:
+        return self._passed_digest == self.digest
+
+    def adopt_expectation(self, other: object) -> None:
+        assert isinstance(other, SplitVerification)
+        has_ended = self.is_passed
+        self._source, self._copy_digest, self.digest = other._source, other._copy_digest, other.digest
+        if has_ended and not self.is_passed and self._compare_reads(None):
+            self._passed_digest, self._page_hashes = self.digest, []
+
+    def start_reading(self, files: tuple[DataFile, ...]) -> tuple[DataFile, ...]:
+        self._passed_digest = None
+        has_other_kind = any(item and not item.startswith(PAGED_PREFIX) for item in self._list_fingerprints())
+        if has_other_kind or any(map(self._cache.get_mismatch, files)):
+            self.verify_whole_files()
+        self._page_hashes = self._page_hashes or [
+            PageHashes(file.size, self._list_blocks(index)) for index, file in enumerate(files)
+        ]
+        return tuple(file.hash_reads(hashes) for file, hashes in zip(files, self._page_hashes, strict=True))
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        if not (digest := self.digest):
+            self._finish_preload(report_progress)
+        elif not (is_matching := self._compare_reads(report_progress)):
+            self.verify_whole_files()
+            if is_matching is not None:
+                cause = (
+                    "the bytes that were decoded differ from its fingerprint or block list, but a second read matches"
+                )
+                raise DataUnavailableError(f"{self._describe_files()}: {cause}")
+        self._passed_digest, self._page_hashes = digest, [] if digest else self._page_hashes
+
+    def verify_whole_files(self) -> None:
+        if not self.digest:
+            return
+        files = self._source.files
+        if not self._has_fingerprints():
+            requests = [FingerprintRequest((file,), is_sequential=True) for file in files]
+            results = list(map(self._require_result, requests))
+            kinds = [item.fingerprint for item in results], [item.sequential_fingerprint for item in results]
+            if self.digest not in map(combine_fingerprints, kinds):
+                self._cache.add_mismatches(requests)
+                raise DataUnavailableError(f"{self._describe_files()}: this copy is not the verified one")
+            return
+        mismatches = {}
+        for index, (file, expected) in enumerate(zip(files, self._list_fingerprints(), strict=True)):
+            if expected.startswith(SHARD_PREFIX):
+                self._verify_shard(expected)
+            elif expected and (request := self._find_mismatch(file, expected)):
+                mismatches[self._source.split.files[index].path] = request
+        if mismatches:
+            self._cache.add_mismatches(mismatches.values())
+            if self._copy_digest:
+                raise DataUnavailableError(f"file {min(mismatches)} has changed: this copy differs from its authority")
+            raise InputError(f"file {min(mismatches)} {_MISMATCH_MESSAGE}")
+
+    def _describe_files(self) -> str:
+        path, other_count = self._source.files[0].path, len(self._source.files) - 1
+        return f"file {path}" + f" (or one of the {other_count} files packed with it)" * (other_count > 0)
+
+    def _list_fingerprints(self) -> list[str]:
+        return [entry.fingerprint.partition(" ")[0] for entry in self._source.split.files]
+
+    def _has_fingerprints(self) -> bool:
+        """A task for a split that is in memory may have only the digest."""
+        return combine_fingerprints(self._list_fingerprints()) == self.digest
+
+    def _list_blocks(self, index: int) -> list[HashBlock]:
+        """A whole file without a block list is one block."""
+        entry = self._source.split.files[index]
+        fingerprint, _, block_list = entry.fingerprint.partition(" ")
+        if block_list or self._source.split.part_count > 1 or not fingerprint.startswith(PAGED_PREFIX):
+            return list(parse_blocks(block_list))
+        return [HashBlock(find_hash_pages(0, entry.byte_count), fingerprint.rpartition(":")[2])]
+
+    def _compare_reads(self, report_progress: Callable[[], None] | None) -> bool | None:
+        """Return None if the blocks cannot decide. Without `report_progress`, nothing more is read."""
+        if any(hashes.has_conflict for hashes in self._page_hashes):
+            return False
+        if not self._has_fingerprints():
+            is_complete = not any(hashes.list_missing_ranges([hashes.pages]) for hashes in self._page_hashes)
+            fingerprints = map(PageHashes.compute_fingerprint, self._page_hashes)
+            return (is_complete and combine_fingerprints(fingerprints) == self.digest) or None
+        indices = (index for index, fingerprint in enumerate(self._list_fingerprints()) if fingerprint)
+        results = [self._compare_blocks(index, report_progress) for index in indices]
+        return False if False in results else all(results) or None
+
+    def _compare_blocks(self, index: int, report_progress: Callable[[], None] | None) -> bool | None:
+        hashes = self._page_hashes[index]
+        if not (blocks := hashes.find_used_blocks(self._list_blocks(index))):
+            return None
+        if report_progress:
+            self._read_pages(index, [block.pages for block in blocks], report_progress)
+        elif hashes.list_missing_ranges(block.pages for block in blocks):
+            return None
+        return not hashes.has_conflict and all(hashes.compute_hash(pages) == expected for pages, expected in blocks)
+
+    def _finish_preload(self, report_progress: Callable[[], None]) -> None:
+        is_whole = self._needs_whole_files and self._source.split.part_count == 1
+        for index, (file, hashes) in enumerate(zip(self._source.files, self._page_hashes, strict=True)):
+            self._read_pages(index, [hashes.pages] if is_whole else hashes.list_partial_pages(), report_progress)
+            if not (hashes.has_conflict or hashes.list_missing_ranges([hashes.pages])):
+                self._source._replace(files=(file,)).check_unchanged()
+                self._cache.add_fingerprint(file, hashes.compute_fingerprint())
+
+    def _read_pages(self, index: int, page_ranges: list[range], report_progress: Callable[[], None]) -> None:
+        file = self._source.files[index].count_reads(self._cache.count_bytes)
+        read_missing_pages(file, self._page_hashes[index], page_ranges, report_progress)
+
+    def _find_mismatch(self, file: DataFile, expected: str) -> FingerprintRequest | None:
+        """Return the request whose result contradicts `expected`, if there is one."""
+        if expected.startswith(SAMPLED_PREFIX):
+            request = FingerprintRequest((file,), sampled_label=self._label)
+            return None if has_same_samples(self._require_result(request).fingerprint, expected) else request
+        result = self._require_result(request := FingerprintRequest((file,), is_sequential=is_sequential(expected)))
+        return None if expected in (result.fingerprint, result.sequential_fingerprint) else request
+
+    def _verify_shard(self, fingerprint: str) -> None:
+        expected, _, listing_digest = fingerprint.removeprefix(SHARD_PREFIX).rpartition(":")
+        source = self._source
+        entry, file = next(
+            pair for pair in zip(source.split.files, source.files, strict=True) if pair[0].fingerprint == fingerprint
+        )
+        files = {entry: file}
+        if entry.path.count("/") > entry.shard.count("/"):
+            files = list_snapshot_files(self._location, source.snapshot, site=entry.site or None, shard=entry.shard)
+        if compute_change_digest(files) != listing_digest:
+            raise DataUnavailableError(f"shard {entry.shard!r}: {FILE_CHANGED_MESSAGE}")
+        if self._require_result(build_shard_request(files.values())).fingerprint != expected:
+            raise InvalidShardError(f"shard {entry.shard!r} {_MISMATCH_MESSAGE}")
+
+    def _require_result(self, request: FingerprintRequest) -> FingerprintResult:
+        if not (result := self._cache.compute_result(request)).fingerprint:
+            raise DataUnavailableError(result.error)
+        return result
