@@ -198,6 +198,17 @@ class VersionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: Annotated[int, Meta(ge=1, le=MAX_VERSION)]
 
 
+class PruneRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A saved version. It, later versions, and those that were `published` or `latest` then, keep their files."""
+
+    before: Annotated[int, Meta(ge=1, le=MAX_VERSION)]
+
+
+class PruneReport(msgspec.Struct, frozen=True):
+    file_count: int
+    byte_count: int
+
+
 class ModelDeleted(msgspec.Struct, frozen=True):
     model: str
 

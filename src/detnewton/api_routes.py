@@ -14,6 +14,8 @@ from detnewton.api import (
     Health,
     ModelDeleted,
     PreloadRequest,
+    PruneReport,
+    PruneRequest,
     RetrainCreated,
     RetrainList,
     RetrainRequest,
@@ -95,7 +97,7 @@ class VersionListQuery(msgspec.Struct, frozen=True):
 
 
 class Route(msgspec.Struct, frozen=True):
-    """One operation. In `path`, `{version}` is a positive integer and `{id}` a retrain id."""
+    """One operation. In `path`, `{version}` is a positive integer, `{id}` a retrain id and `{digest}` a SHA-256."""
 
     operation: str
     method: str
@@ -103,7 +105,7 @@ class Route(msgspec.Struct, frozen=True):
     access: Access
     summary: str
     response_type: type | None
-    """The JSON body of status 200; None for plain text."""
+    """The JSON body of status 200; None for plain text, and `bytes` for a file."""
     request_type: type | None = None
     query_type: type = NoQuery
 
@@ -136,6 +138,10 @@ ROUTES = (
           "Delete a model's channels, retrains and schedule", ModelDeleted, query_type=ModelDeletionQuery),
     Route("get_model", "GET", "/v1/models/{version}", Access.READER,
           "Get one version's model", Model, query_type=NumberedModelQuery),
+    Route("get_coefficients", "GET", "/v1/coefficients/{digest}", Access.READER,
+          "Get the coefficient file of an id model; it never changes", bytes),
+    Route("prune_coefficients", "POST", "/v1/models/prune", Access.OPERATOR,
+          "Remove the coefficient files of old id models", PruneReport, PruneRequest, WriteQuery),
     Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
           "Get the summary of the round that produced a version", RoundSummary),
     Route("get_schedule", "GET", "/v1/schedule", Access.READER,

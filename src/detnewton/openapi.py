@@ -8,7 +8,11 @@ import msgspec
 from detnewton.api import HTTP_STATUS, ErrorBody, ErrorCode, Health
 from detnewton.api_routes import ROUTES, Access, Route, VersionQuery
 
-_PATH_PARAMETERS = {"version": {"type": "integer", "minimum": 1}, "id": {"type": "string"}}
+_PATH_PARAMETERS = {
+    "version": {"type": "integer", "minimum": 1},
+    "id": {"type": "string"},
+    "digest": {"type": "string"},
+}
 _ERROR_DESCRIPTIONS = {
     ErrorCode.INVALID_REQUEST: "The query or the body is invalid.",
     ErrorCode.UNAUTHENTICATED: "The bearer token is missing or unknown.",
@@ -53,6 +57,8 @@ def _list_error_codes(route: Route) -> list[ErrorCode]:
 def _describe_responses(route: Route, schemas: dict[type, JsonObject]) -> JsonObject:
     text_body = {"content": {"text/plain": {"schema": {"type": "string"}}}}
     body = _describe_json(schemas[route.response_type]) if route.response_type else text_body
+    if route.response_type is bytes:
+        body = {"content": {"application/octet-stream": {}}}
     responses: JsonObject = {"200": {"description": "Success.", **body}}
     if issubclass(route.query_type, VersionQuery):
         responses["204"] = {"description": "No version above `after` appeared within `wait` seconds."}

@@ -120,6 +120,10 @@ class Client:
         """Take the model `name` out of service, and forget its retrains and schedule. Its versions stay readable."""
         self._pool.write("DELETE", "/v1/models", query={"model": name})
 
+    def prune_coefficients(self, before: int) -> api.PruneReport:
+        """Remove the coefficient files of every model's versions below `before`, except those then in a channel."""
+        return self._pool.write("POST", "/v1/models/prune", api.PruneRequest(before)).decode(api.PruneReport)
+
     def submit_retrain(self, snapshot: str, **settings: object) -> str:
         """Submit a retrain and return its id. `settings` are fields of `detnewton.api.RetrainRequest`.
 

@@ -37,14 +37,17 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
 }
 
 
+def check_minimum_revision(draft: StateDraft, revision: int | None) -> None:
+    if revision is not None and revision < (minimum := draft.state.minimum_revision):
+        draft.require_revision(revision, minimum, "the cluster has been restored, or a model deleted")
+
+
 def apply_command(state: ClusterState, command: Command, config: DeploymentConfig, now: float) -> ClusterState:
     """Return the state after `command` at the Unix time `now`, or raise `ApiError`. `state` itself never changes."""
     if isinstance(command, AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
         return state
     draft = StateDraft(state, config, now)
-    revision = command.revision if isinstance(command, ClientCommand) else None
-    if revision is not None and revision < state.minimum_revision:
-        draft.require_revision(revision, state.minimum_revision, "the cluster has been restored, or a model deleted")
+    check_minimum_revision(draft, command.revision if isinstance(command, ClientCommand) else None)
     _TRANSITIONS[type(command)](draft, command)
     expire_retrains(draft)
     return draft.state

@@ -83,3 +83,6 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     """Every blob that `replay.verify_record` reads for this record, and the checkpoint's, the new ones included."""
     baseline: bytes | None = None
     """`Baseline.encode_blob` of a converged model, for its entry."""
+    is_checkpoint: bool = False
+    coefficient_digest: str | None = None
+    """For `is_checkpoint` and `coefficient_digest`, see `Entry`."""

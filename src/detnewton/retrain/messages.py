@@ -19,6 +19,9 @@ from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, FingerprintReport, Inventory, WorkerProgress
 
+_IDS_PER_SECOND = 2_000_000
+"""A float32 for each id, each way, at 128 Mbit/s."""
+
 
 class WorkerIdentity(msgspec.Struct, frozen=True):
     """What a worker's credential proves."""
@@ -93,6 +96,19 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Of the split table. A worker waits for an allocation with the same."""
     columns: bytes = b""
     """Encoded `Columns`. Records omit them."""
+    id_count: int | None = None
+    """The size of an id model's vocabulary, or an estimate in the round that counts the ids. None if it is dense."""
+    vectors: dict[str, bytes] = {}
+    """The long vectors that `task` names, by digest."""
+
+    @property
+    def transfer_seconds(self) -> float:
+        """What timeouts allow for the long vectors of this request and of its answers."""
+        return (self.id_count or 0) / _IDS_PER_SECOND
+
+    def strip_vectors(self) -> "RoundRequest":
+        """Keep only their digests. The transport sends each vector by itself, once."""
+        return msgspec.structs.replace(self, vectors=dict.fromkeys(self.vectors, b""))
 
 
 class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):

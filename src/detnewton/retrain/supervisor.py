@@ -76,6 +76,7 @@ class Supervisor:
         self.collector, self.quorum_time, self._activity_time = collector, math.inf, now
         self._is_settled = self.table.build_mask(settled_splits)
         self.set_included(is_included, now)
+        self.scheduler.clock.allow_transfer(collector.request.transfer_seconds)
         self.scheduler.start_request(now)
 
     def set_included(self, is_included: np.ndarray, now: float) -> None:

@@ -21,11 +21,15 @@ _STALL_FACTOR = 5
 
 class RequestClock:
     def __init__(self, report_seconds: float, suspicion_factor: float, now: float) -> None:
-        self.timeout = _SILENT_REPORT_COUNT * report_seconds
-        self._backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
+        self._base_seconds = _SILENT_REPORT_COUNT * report_seconds, suspicion_factor * BACKUP_DELAY_SECONDS
+        self.allow_transfer(0.0)
         self._silently_late_workers: set[Worker] = set()
         """They were silent when their lateness was last judged, which then says nothing about their speed."""
         self.start_request(now)
+
+    def allow_transfer(self, seconds: float) -> None:
+        """Extend the timeouts by the time for which long vectors may hold up a request, a report or a part."""
+        self.timeout, self._backup_delay = (base + seconds for base in self._base_seconds)
 
     def start_request(self, now: float) -> None:
         self.start_time = now

@@ -46,11 +46,20 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     deletion = add_action(actions, "delete", "Take a model out of service, with its retrains", delete_model)
     deletion.add_argument("name", metavar="NAME")
 
+    prune = add_action(actions, "prune", "Remove the coefficient files of old id models for good", prune_coefficients)
+    prune.add_argument(
+        "--before",
+        type=parse_positive_integer,
+        required=True,
+        metavar="VERSION",
+        help="keep this version, later ones, and those that were published or latest when it was saved",
+    )
+
     for action in (get, listing, export, reset):
         add_model_option(action)
-    for action in (get, listing, export, revert, override, promote, reset, deletion):
+    for action in (get, listing, export, revert, override, promote, reset, deletion, prune):
         add_connection_options(action)
-    for action in (get, listing, revert, override, promote, reset):
+    for action in (get, listing, revert, override, promote, reset, prune):
         add_json_option(action)
 
 
@@ -121,6 +130,12 @@ def delete_model(arguments: argparse.Namespace) -> None:
         raise InputError(f"model {arguments.name!r} does not exist")
     client.delete_model(arguments.name)
     print_progress(f"deleted model {arguments.name!r}")
+
+
+def prune_coefficients(arguments: argparse.Namespace) -> None:
+    report = create_client(arguments).prune_coefficients(arguments.before)
+    text = f"removed {report.file_count} coefficient files, {report.byte_count / 1e6:,.1f} MB on each replica"
+    print_result(report, text, as_json=arguments.json)
 
 
 def override_gate(arguments: argparse.Namespace) -> None:

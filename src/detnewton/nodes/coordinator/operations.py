@@ -1,11 +1,15 @@
 """Turns an operator's request into a command, with what that needs from the storage and the version log."""
 
+import time
+
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control.commands import CancelRetrain, ConfirmVersion, OperatorDecision, PublishVersion, SubmitRetrain
+from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.state import Retrain
+from detnewton.control.transitions import check_minimum_revision
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.formats.reports import RetrainState
@@ -83,6 +87,15 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
         return await _publish_copy(term, OperatorDecision.REVERT, entry, revision)
 
 
+async def prune_coefficients(term: LeaderTerm, before: int, revision: int | None) -> tuple[int, int]:
+    """Return the count and the bytes of the removed files."""
+    async with term.lock_writes():
+        check_minimum_revision(StateDraft(term.state, term.config, time.time()), revision)
+        if before >= await term.log.get_next_version():
+            raise ApiError(ErrorCode.NOT_FOUND, f"version {before} does not exist")
+        return await term.save_pruning(before)
+
+
 async def _confirm_copy(term: LeaderTerm, copy: Entry, revision: int | None) -> Entry:
     """Return `copy`, which is the result of an earlier, equal write."""
     await term.save_command(ConfirmVersion(await read_trained_version(term.log, copy), revision=revision))
@@ -90,5 +103,10 @@ async def _confirm_copy(term: LeaderTerm, copy: Entry, revision: int | None) -> 
 
 
 async def _publish_copy(term: LeaderTerm, decision: OperatorDecision, entry: Entry, revision: int | None) -> Entry:
+    if entry.coefficient_digest and not await term.log.coefficients.find_file(entry.coefficient_digest):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"the coefficient file of version {entry.version} was removed by `detnewton model prune`",
+        )
     source, version = await read_trained_version(term.log, entry), await term.log.get_next_version()
     return await term.save_republication(PublishVersion(decision, source, entry.version, version, revision=revision))

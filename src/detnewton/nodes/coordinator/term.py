@@ -168,6 +168,9 @@ class LeaderTerm:
         write = self.log.remove_model(command.model, self._fence, encode_changes(self.state, state))
         await self._guard_write(write, self.state, state)
 
+    async def save_pruning(self, before: int) -> tuple[int, int]:
+        return await self._guard_write(self.log.coefficients.prune_files(before, self._fence), self.state, self.state)
+
     def _compute_state(self, command: commands.Command) -> ClusterState:
         now = time.time()
         return apply_plan(apply_command(self.state, command, self.config, now), _NO_OBSERVATIONS, self.config, now)

@@ -26,7 +26,9 @@ _SINGLE_FRAME_BYTES = 128 << 10
 MAX_FRAME_BYTES = _SINGLE_FRAME_BYTES + 1024
 _CHUNK_BYTES = 16_000
 """Fits in one TLS record, and arrives within the heartbeat timeout even at a few kilobytes per second."""
-_CHUNKS_PER_YIELD = 8
+_LONG_MESSAGE_BYTES = 4 << 20
+"""A longer message needs a fast link anyway, so its chunks have `_SINGLE_FRAME_BYTES`."""
+_BYTES_PER_YIELD = 8 * _CHUNK_BYTES
 """A broadcast to peers that read fast would otherwise block the event loop until it ends."""
 _MAX_BATCH_LENGTH = 128
 _MAX_LENGTH_DIGITS = 12
@@ -184,13 +186,13 @@ class MessageChannel(Generic[MessageT]):
         remaining = int(header)
         if remaining > size_limit:
             raise FrameError(RejectionReason.OVERSIZED, f"message of {remaining} bytes exceeds the limit {size_limit}")
-        chunks = []
+        chunks, chunk_bytes = [], _choose_chunk_bytes(remaining)
         while remaining:
             self._record_bulk_transfer()
             frame = await self._receive_frame()
             if frame is None:
                 return None
-            expected_size = min(remaining, _CHUNK_BYTES)
+            expected_size = min(remaining, chunk_bytes)
             if frame.type is not WSMsgType.BINARY or len(frame.data) != expected_size:
                 raise FrameError(RejectionReason.MALFORMED, f"expected a binary chunk of {expected_size} bytes")
             chunks.append(frame.data)
@@ -268,11 +270,16 @@ class MessageChannel(Generic[MessageT]):
             await self._websocket.send_bytes(data)
             return
         await self._websocket.send_str(str(len(data)))
-        for index, start in enumerate(range(0, len(data), _CHUNK_BYTES), 1):
+        chunk_bytes = _choose_chunk_bytes(len(data))
+        for index, start in enumerate(range(0, len(data), chunk_bytes), 1):
             self._record_bulk_transfer()
-            await self._websocket.send_bytes(data[start : start + _CHUNK_BYTES])
-            if index % _CHUNKS_PER_YIELD == 0:
+            await self._websocket.send_bytes(data[start : start + chunk_bytes])
+            if index % max(_BYTES_PER_YIELD // chunk_bytes, 1) == 0:
                 await asyncio.sleep(0)
+
+
+def _choose_chunk_bytes(message_bytes: int) -> int:
+    return _SINGLE_FRAME_BYTES if message_bytes > _LONG_MESSAGE_BYTES else _CHUNK_BYTES
 
 
 def _set_unreachable_timeout(transport: asyncio.Transport, timeout_seconds: int) -> None:

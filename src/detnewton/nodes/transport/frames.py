@@ -21,6 +21,8 @@ WORKER_COUNT_HEADER = "Detnewton-Worker-Count"
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
 _BASE_MESSAGE_BYTES = 64 << 20
+MAX_ID_SUM_BYTES = 4 << 30
+"""Added to the upstream limit once a hub has sent the request of an id model. Round 0 has no bound on the keys."""
 _CONTRIBUTION_BASE_BYTES = 256 << 10
 _MAX_CONTRIBUTION_VECTOR_COUNT = 256
 _MAX_REFERENCE_TRIANGLE_COUNT = 64
@@ -49,6 +51,19 @@ class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
     """For a client that is not known to hold it. See `needs_reference` for the order."""
 
     blob: bytes
+
+
+class VectorBlob(msgspec.Struct, frozen=True, tag=True):
+    """One of `RoundRequest.vectors`, in answer to `VectorsMissing`."""
+
+    digest: str
+    blob: bytes
+
+
+class VectorsMissing(msgspec.Struct, frozen=True, tag=True):
+    """Sent once for each request, on one path. The hub ignores the digests that its current request does not name."""
+
+    digests: list[str]
 
 
 class ReferenceHeld(msgspec.Struct, frozen=True, tag=True):
@@ -128,6 +143,7 @@ UpstreamMessage = (
     WorkerMessage
     | ReferenceHeld
     | ReferenceMissing
+    | VectorsMissing
     | WorkerJoined
     | WorkerLeft
     | WorkerLiveness
@@ -142,6 +158,7 @@ DownstreamMessage = (
     | RoundRequest
     | RequestCleared
     | ReferenceBlob
+    | VectorBlob
     | Preload
     | Rejection
     | Acknowledgement

@@ -14,6 +14,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
     CONNECT_PATH,
+    MAX_ID_SUM_BYTES,
     PROTOCOL_VERSION,
     WORKER_COUNT_HEADER,
     AssignmentCleared,
@@ -29,6 +30,8 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UpstreamMessage,
+    VectorBlob,
+    VectorsMissing,
     WorkerJoined,
     WorkerLeft,
     WorkerLiveness,
@@ -122,12 +125,14 @@ class Hub:
         self._epoch: int | None = None
         self._suspicion_factor = 1.0
         self._references = ReferenceCache()
+        self._vectors: dict[str, bytes] = {}
+        """By digest: the encoded `VectorBlob` messages of the request."""
         self._unsynchronized_workers: set[str] = set()
         """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
         self._fallback_transfers: set[Connection] = set()
         self._deferred_transfers: dict[Connection, str] = {}
         self._request_needs_reference = False
-        self._largest_dimension = 0
+        self._largest_dimension = self._id_sum_limit = 0
         self._next_warning_times: dict[RejectionReason, float] = {}
 
     def add_routes(self, application: web.Application) -> None:
@@ -184,6 +189,7 @@ class Hub:
         self._unsynchronized_workers.clear()
         self._request = None
         self._references.set_requested_digest(None)
+        self._set_vectors({})
         self._preload = None if assignment else self._preload
         data = self._assignment or encode_value(AssignmentCleared())
         for connection in self._registry.get_subscribers():
@@ -218,6 +224,7 @@ class Hub:
         """
         digest = request.reference_digest if request else None
         self._references.set_requested_digest(digest)
+        self._set_vectors(request.vectors if request else {})
         if request is None:
             self._request = None
             self._broadcast_message(encode_value(RequestCleared()), RoundRequest)
@@ -228,7 +235,9 @@ class Hub:
                 self._store_reference(digest, reference_blob)
             elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
-        self._request, self._request_needs_reference = encode_value(request), is_needed
+        self._request, self._request_needs_reference = encode_value(request.strip_vectors()), is_needed
+        if request.id_count is not None:
+            self._id_sum_limit = MAX_ID_SUM_BYTES
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.get_subscribers():
             self._send_request(connection)
@@ -299,6 +308,14 @@ class Hub:
                 return
         connection.channel.send(self._request, RoundRequest)
         self._send_reference(connection, self._references.requested_digest)
+
+    def _set_vectors(self, vectors: dict[str, bytes]) -> None:
+        for digest in self._vectors.keys() - vectors.keys():
+            del self._vectors[digest]
+            for connection in self._registry.connections:
+                connection.channel.discard((VectorBlob, digest))
+        for digest in vectors.keys() - self._vectors.keys():
+            self._vectors[digest] = encode_value(VectorBlob(digest, vectors[digest]))
 
     def _store_reference(self, digest: str, blob: bytes) -> None:
         if evicted_digest := self._references.add_blob(digest, encode_value(ReferenceBlob(blob))):
@@ -429,7 +446,8 @@ class Hub:
         self._send_epoch(connection)
 
         def get_size_limit() -> int:
-            return compute_upstream_limit(self._largest_dimension, len(connection.authorized_workers))
+            worker_count = len(connection.authorized_workers)
+            return compute_upstream_limit(self._largest_dimension, worker_count) + self._id_sum_limit
 
         while (messages := await connection.channel.receive(get_size_limit)) is not None:
             for message in messages:
@@ -447,6 +465,9 @@ class Hub:
             connection.reference_digests.discard(message.digest)
             if message.digest == self._references.requested_digest:
                 self._send_request(connection)
+        elif isinstance(message, VectorsMissing):
+            for digest in self._vectors.keys() & message.digests:
+                connection.channel.send(self._vectors[digest], (VectorBlob, digest), keeps_position=True)
         elif isinstance(message, Subscribe | Unsubscribe):
             self._change_subscription(connection, message)
         elif isinstance(message, PathProbe):

@@ -10,6 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.nodes.transport.channel import MessageChannel
@@ -27,6 +29,8 @@ from detnewton.nodes.transport.frames import (
     RequestCleared,
     Subscribe,
     Unsubscribe,
+    VectorBlob,
+    VectorsMissing,
     WorkerReplaced,
     needs_reference,
 )
@@ -65,6 +69,8 @@ class Link:
     """Of the hub's latest assignment, also on a standby link."""
     assignment: Assignment | None = None
     request: RoundRequest | None = None
+    fetched_request: RoundRequest | None = None
+    """The last one whose missing vectors were asked for."""
     allocations: dict[str, Allocation] = field(default_factory=dict)
 
 
@@ -146,6 +152,8 @@ class Uplink:
         self._suspicion_factor = 1.0
         self._assignment: Assignment | None = None
         self._request: RoundRequest | None = None
+        self._vectors: dict[str, bytes] = {}
+        """Those of the last request. They outlast a failover."""
         self._minimum_epoch = 0
         self._stale_epoch_timeout_seconds = stale_epoch_timeout_seconds
         self._epoch_timer: asyncio.TimerHandle | None = None
@@ -197,6 +205,8 @@ class Uplink:
                     self._on_replacement(link, message)
                 case ReferenceBlob():
                     self._store_reference(link, message.blob)
+                case VectorBlob():
+                    self._vectors[message.digest] = message.blob
                 case _ if not link.is_subscribed:
                     pass  # The hub sent it before it received `Unsubscribe`.
                 case Assignment():
@@ -317,7 +327,7 @@ class Uplink:
             self._deliver_request(link)
 
     def _reset_minimum_epoch(self) -> None:
-        self._minimum_epoch = 0
+        self._minimum_epoch, self._vectors = 0, {}
         self._select_link()
 
     def _deliver_request(self, link: Link) -> None:
@@ -330,5 +340,13 @@ class Uplink:
             link.channel.send(encode_value(ReferenceMissing(digest)), ReferenceMissing)
             link.request = self._request = None  # The hub repeats the request after the blob.
             return
+        if request and (missing_digests := sorted(request.vectors.keys() - self._vectors.keys())):
+            if link.fetched_request is not request:
+                link.fetched_request = request
+                link.channel.send(encode_value(VectorsMissing(missing_digests)), VectorsMissing)
+            return
         self._request = request
+        if request:
+            self._vectors = {digest: self._vectors[digest] for digest in request.vectors}
+            request = replace(request, vectors=dict(self._vectors)) if request.vectors else request
         self._listener.handle_request(request, self.references[digest] if digest else None)

@@ -51,12 +51,17 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
     retained_rounds: list[int] = []
     expired_count = 0
     versions_by_digest: dict[str, int] = {}
+    coefficient_versions: dict[str, int] = {}
     parent: Entry | None = None
     for encoded in iterate_chain(indexes[:1]):
         entry = encoded.entry
         check_entry(entry, parent, lambda version: indexes[0].read_entry(version).entry)
         for index in indexes:
             _check_replica_copy(index, encoded)
+        coefficient_versions = entry.update_coefficient_versions(coefficient_versions)
+        for index in (index for index in indexes if index.state.version == entry.version):
+            subject = f"the list of coefficient files in {index.state_path}"
+            check_equal(entry.version, subject, index.state.coefficient_versions, coefficient_versions)
         if entry.version > expired_version:
             _check_blobs_exist(indexes, entry)
         if entry.record_digest is not None and entry.version > expired_version:
@@ -68,7 +73,8 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         parent = entry
     for index in indexes:
         _check_documents(index)
-    _verify_blob_files(indexes, versions_by_digest)
+    _check_coefficient_files(indexes)
+    _verify_blob_files(indexes, coefficient_versions | versions_by_digest)
     version_count = indexes[0].state.version
     return AuditReport(
         replica_count=len(indexes),
@@ -134,6 +140,14 @@ def _check_blobs_exist(indexes: Sequence[VersionIndex], entry: Entry) -> None:
     for digest in entry.get_blob_digests():
         if not any(index.blobs.has_blob(digest) for index in indexes):
             read_blob(indexes, entry.version, digest)
+
+
+def _check_coefficient_files(indexes: Sequence[VersionIndex]) -> None:
+    """One replica must hold each file that has not been pruned, even if its version's record has expired."""
+    for digest, version in indexes[0].state.coefficient_versions.items():
+        is_accounted = any(index.blobs.has_blob(digest) or digest in index.state.lost_digests for index in indexes)
+        if not is_accounted and digest in indexes[0].read_state().coefficient_versions:
+            raise AuditError(f"version {version} violates P2: {indexes[0].blobs.get_path(digest)} is missing")
 
 
 def _verify_blob_files(indexes: Sequence[VersionIndex], versions_by_digest: dict[str, int]) -> None:

@@ -46,12 +46,16 @@ def _check_summary(version: int, summary: RoundSummary) -> None:
 def _check_round(entry: Entry, parent: Entry | None) -> None:
     check_equal(entry.version, "the checkpoint's version", entry.checkpoint and entry.checkpoint.version, entry.version)
     outcome_state = entry.outcome.state if entry.outcome else None
+    if entry.is_checkpoint:
+        check_equal(entry.version, "the outcome of a checkpoint", outcome_state, None)
     if outcome_state not in (None, RetrainState.FAILED):
         check_equal(entry.version, "is_candidate", entry.is_candidate, outcome_state is RetrainState.CANDIDATE)
     if entry.is_renewal:
         _check_models(entry, parent, published_checkpoint=entry.checkpoint)
     elif entry.is_candidate:
         _check_models(entry, parent, candidate_checkpoint=entry.checkpoint)
+    elif entry.is_checkpoint:
+        _check_models(entry, parent, checkpoint=entry.checkpoint)
     elif outcome_state is RetrainState.PUBLISHED:
         _check_publication(entry, parent, checkpoint=entry.checkpoint, published_checkpoint=entry.checkpoint)
     else:

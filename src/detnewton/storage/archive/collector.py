@@ -43,6 +43,7 @@ class GarbageCollector:
         """As of the last pass. The repairer also expires versions."""
         self._obsolete_times: dict[str, float] = {}
         """When each blob of an expired version, or staged copy of an indexed entry, was last identified as such."""
+        self._coefficient_digests: set[str] = set()
         self._orphans: dict[str, _OrphanObservation] = {}
         self._lock = asyncio.Lock()
 
@@ -98,6 +99,11 @@ class GarbageCollector:
         self._index.expire_records(max(own_version, self._archive.get_majority_expired_version()))
         self._expired_version = self._index.state.expired_version
         digests = collect_digests(item for item in versions if item.version <= self._expired_version)
+        previous_digests, self._coefficient_digests = (
+            self._coefficient_digests,
+            {*self._index.state.coefficient_versions},
+        )
+        digests |= previous_digests - self._coefficient_digests
         self._obsolete_times |= dict.fromkeys(digests | {item.entry_digest for item in versions}, time.monotonic())
 
     def _forget_obsolete(self, deleted_digests: set[str]) -> None:
@@ -112,6 +118,7 @@ class GarbageCollector:
     async def _select_unreferenced(self, digests: set[str]) -> set[str]:
         digests = await asyncio.to_thread(self._exclude_documents, digests, self._index.state.head)
         retained = await asyncio.to_thread(scan_versions, self._index, self._index.state.get_retained_versions())
+        digests = digests - self._index.state.coefficient_versions.keys()
         return set() if retained.unreadable_versions else digests - collect_digests(retained.versions)
 
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:

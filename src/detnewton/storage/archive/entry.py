@@ -114,6 +114,12 @@ class Entry(Document, frozen=True, kw_only=True):
     model: msgspec.Raw
     baseline: bytes | None = None
     """The release gate's inputs while this converged model is in service. A republish copies it."""
+    is_checkpoint: bool = False
+    """A round of an id model before the last. It moves no channel, and `model`, which lacks the ids, is not served."""
+    coefficient_digest: Digest | None = None
+    """Of an id model's coefficient file. Unlike a record, it is kept until an entry prunes it."""
+    pruned_digests: tuple[Digest, ...] = ()
+    """In a placeholder: the coefficient files that an operator has removed."""
 
     def get_state(self, model_name: str) -> ModelState:
         return self.models[model_name] if self.is_partial else self.models.get(model_name, ModelState())
@@ -152,6 +158,14 @@ class Entry(Document, frozen=True, kw_only=True):
     def decode_summary(self) -> RoundSummary | None:
         summary: RoundSummary | None = msgspec.json.decode(self.summary, type=RoundSummary | None)
         return summary
+
+    def update_coefficient_versions(self, versions: dict[str, int]) -> dict[str, int]:
+        """Return `IndexState.coefficient_versions` after this entry. `versions` are those before it."""
+        if self.coefficient_digest:
+            return versions | {self.coefficient_digest: self.version}
+        if pruned_digests := set(self.pruned_digests):
+            return {digest: version for digest, version in versions.items() if digest not in pruned_digests}
+        return versions
 
     def get_blob_digests(self) -> set[str]:
         """Return the blobs that a replica must hold while it retains this version: all, unless it `is_partial`."""
@@ -244,6 +258,8 @@ def build_round_entry(
         state = replace(state, published_checkpoint=checkpoint)
     elif is_candidate:
         state = replace(state, candidate_checkpoint=checkpoint)
+    elif commit.is_checkpoint:
+        state = replace(state, checkpoint=checkpoint)
     else:
         state = replace(state, latest_version=version, checkpoint=checkpoint)
         if commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
@@ -265,6 +281,8 @@ def build_round_entry(
             summary=msgspec.Raw(msgspec.json.encode(commit.summary)),
             model=msgspec.Raw(msgspec.json.encode(commit.model)),
             baseline=commit.baseline,
+            is_checkpoint=commit.is_checkpoint,
+            coefficient_digest=commit.coefficient_digest,
         ),
         parent,
     )
@@ -305,6 +323,7 @@ def build_republish_entry(
             summary=msgspec.Raw(b"null"),
             model=msgspec.Raw(msgspec.json.encode(replace(source.decode_model(), version=version))),
             baseline=source.baseline,
+            coefficient_digest=source.coefficient_digest,
         ),
         parent,
     )
@@ -331,11 +350,19 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
         summary=msgspec.Raw(b"null"),
         model=msgspec.Raw(msgspec.json.encode(replace(template.decode_model(), version=version, converged=False))),
         baseline=None,
+        is_checkpoint=False,
+        coefficient_digest=None,
+        pruned_digests=(),
     )
 
 
 def build_placeholder_entry(parent: EncodedEntry) -> EncodedEntry:
     return _encode_child(build_empty_entry(parent.entry, parent), parent)
+
+
+def build_pruning_entry(digests: Set[str], parent: EncodedEntry, committed_at: float) -> EncodedEntry:
+    entry = build_empty_entry(parent.entry, parent)
+    return _encode_child(replace(entry, committed_at=committed_at, pruned_digests=tuple(sorted(digests))), parent)
 
 
 def build_removal_entry(model_name: str, parent: EncodedEntry, committed_at: float) -> EncodedEntry:

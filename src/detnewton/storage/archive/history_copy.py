@@ -117,6 +117,10 @@ class HistoryCopy:
             )
         self._target.expire_records(max(self._expired_version, self._damaged_version))
         lost_digests = self._lost_digests | (newest.get_blob_digests() if self._skips_damaged else set())
+        for digest, version in self._target.state.coefficient_versions.items():
+            if not self._copy_coefficients(digest, version):
+                lost_digests |= {digest}
+                omissions.append(f"version {version} lacks its coefficient file, and cannot be served")
         self._target.update_state(lost_digests=frozenset(self._target.blobs.select_absent(lost_digests)))
         self._target.mark_complete(newest.version)
         if self._damaged_version:
@@ -125,6 +129,19 @@ class HistoryCopy:
             if state.published_checkpoint and not self._target.blobs.has_blob(state.published_checkpoint.digest):
                 omissions.append(f"model {name!r} lacks its gate's baseline: its next retrain may need an override")
         return omissions
+
+    def _copy_coefficients(self, digest: str, version: int) -> bool:
+        """Return whether the copy has the file."""
+        if not self._target.blobs.has_blob(digest):
+            if (data := find_blob(self._sources, digest)) is None:
+                if self._skips_damaged or digest in self._lost_digests:
+                    return False
+                raise CorruptFileError(
+                    f"version {version}: the coefficient file {self._sources[0].blobs.get_path(digest)} is missing or "
+                    f"altered, or was pruned during the copy; {OPTION_HINT}"
+                )
+            self._target.blobs.write_blobs({digest: [data]})
+        return True
 
     def _copy_head_blobs(self) -> Root | None:
         """Put the source with the newest head first, and copy the blobs that a running replica deletes soonest.

@@ -57,6 +57,8 @@ class IndexState(Document, frozen=True, kw_only=True):
 
     They are not recorded in an entry, because the chain must not depend on the damage of one replica's copy.
     """
+    coefficient_versions: dict[Digest, int] = {}  # noqa: RUF012
+    """By coefficient file that no entry has pruned: the newest version that has it."""
 
     def get_retained_versions(self) -> range:
         return range(self.expired_version + 1, self.version + 1)
@@ -317,6 +319,7 @@ class VersionIndex:
             version=entry.version,
             digest=encoded.digest,
             complete_version=entry.version if is_complete else state.complete_version,
+            coefficient_versions=entry.update_coefficient_versions(state.coefficient_versions),
         )
 
     def _write_version_file(self, path: Path, version: int) -> None:

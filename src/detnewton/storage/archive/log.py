@@ -15,6 +15,7 @@ from detnewton.model import Model
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.appender import Appender
 from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.coefficients import CoefficientFiles
 from detnewton.storage.archive.entry import (
     Channel,
     CheckpointReference,
@@ -57,6 +58,7 @@ class VersionLog:
         self._archive = archive
         self._follower = follower
         self._appender = appender
+        self.coefficients = CoefficientFiles(archive, follower, appender)
 
     @property
     def cluster_id(self) -> str:

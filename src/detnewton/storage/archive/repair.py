@@ -41,12 +41,21 @@ class Repairer:
                 self._archive.corrupt_digests.discard(digest)
         try:
             await self._fetch_missing_documents()
+            await self._fetch_missing_coefficients()
         finally:
             await self._fetch_missing_blobs(1)
 
     async def _fetch_missing_documents(self) -> None:
         digests = (await self._archive.read_root(self._index.state.head)).documents.values()
         await self._archive.read_document_blobs(await asyncio.to_thread(self._index.blobs.select_absent, digests))
+
+    async def _fetch_missing_coefficients(self) -> None:
+        """Newest first. They outlive the records of their versions."""
+        versions, lost_digests = self._index.state.coefficient_versions, self._index.state.lost_digests
+        digests = await asyncio.to_thread(self._index.blobs.select_absent, versions.keys() - lost_digests)
+        for digest in sorted(digests, key=versions.__getitem__, reverse=True):
+            if not await self._archive.repair_blob(digest) and digest in self._index.state.coefficient_versions:
+                logger.error("no reachable replica has the coefficient file of version %d", versions[digest])
 
     async def scrub_files(self) -> None:
         """Verify every checksum, then repair. A corrupt file stays in place until it is replaced, for the audit."""

@@ -11,7 +11,7 @@ from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
 from detnewton.api_routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.http import models, monitoring, retrains
+from detnewton.nodes.coordinator.http import coefficients, models, monitoring, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, WORKER_COUNT_PATH, Replica
@@ -25,7 +25,7 @@ from detnewton.storage.consensus.compatibility import RECIPIENT_HEADER
 
 logger = logging.getLogger(__name__)
 
-ReadHandler = Callable[[Call], Awaitable[web.Response]]
+ReadHandler = Callable[[Call], Awaitable[web.StreamResponse]]
 
 _PEER_PREFIX = "/peer/"
 _ERROR_CODES = {status: code for code, status in HTTP_STATUS.items()}
@@ -41,6 +41,7 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
     models.get_latest_model,
     models.get_model,
     models.get_round,
+    coefficients.get_coefficients,
     models.list_versions,
     retrains.get_retrain,
     retrains.list_retrains,
@@ -56,6 +57,7 @@ _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.promote_candidate,
     models.reset_watermark,
     models.delete_model,
+    coefficients.prune_coefficients,
     retrains.create_retrain,
     retrains.cancel_retrain,
     retrains.override_gate,
@@ -85,7 +87,7 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
 def _bind_route(replica: Replica, credentials: ReplicaCredentials, route: Route) -> Handler:
     handler = _HANDLERS[route.operation]
 
-    async def handle_request(request: web.Request) -> web.Response:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
         if route.access != Access.PUBLIC:
             _authorize_request(request, credentials, _ALLOWED_ROLES[route.access])
         return await handler(await decode_call(replica, route, request))
@@ -94,7 +96,7 @@ def _bind_route(replica: Replica, credentials: ReplicaCredentials, route: Route)
 
 
 def _bind_peer_route(replica: Replica, handler: ReadHandler) -> Handler:
-    async def handle_request(request: web.Request) -> web.Response:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
         return await handler(Call(replica, request, None, None))
 
     return handle_request

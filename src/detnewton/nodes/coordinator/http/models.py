@@ -58,6 +58,10 @@ async def get_model(call: Call) -> web.Response:
         raise ApiError(
             ErrorCode.NOT_FOUND, f"version {version} belongs to model {entry.model_name!r}, not {query.model!r}"
         )
+    if entry is not None and entry.is_checkpoint:
+        raise ApiError(
+            ErrorCode.NOT_FOUND, f"number {version} is a checkpoint of an id model; only its last round is a version"
+        )
     return await _answer_model_query(log, entry, query, f"version {version} does not exist")
 
 
@@ -76,7 +80,8 @@ async def list_versions(call: Call) -> web.Response:
     log, before = call.replica.require_log(), query.before
     entries: list[Entry] = []
     while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
-        own_entries = [entry for entry in page if entry.model_name == query.model and not entry.is_renewal]
+        listed_entries = (entry for entry in page if not (entry.is_renewal or entry.is_checkpoint))
+        own_entries = [entry for entry in listed_entries if entry.model_name == query.model]
         entries += [entry for entry in own_entries if entry.is_published or not query.published]
         state = page[-1].get_state(query.model)
         before = min(page[-1].version, 1 + (state.published_version if query.published else state.get_newest_version()))
