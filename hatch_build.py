@@ -15,8 +15,9 @@ class KernelBuildHook(BuildHookInterface):
             return
         self._cache_directory = tempfile.TemporaryDirectory()
         search_path = os.pathsep.join([f"{self.root}/src", *sys.path])
+        program = "from detnewton.numerics.native import load_kernels; load_kernels(); load_kernels('ids')"
         subprocess.run(
-            [sys.executable, "-B", "-c", "from detnewton.numerics.native import load_kernels; load_kernels()"],
+            [sys.executable, "-B", "-c", program],
             env=os.environ | {"PYTHONPATH": search_path, "XDG_CACHE_HOME": self._cache_directory.name},
             check=True,
         )

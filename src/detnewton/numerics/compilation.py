@@ -9,7 +9,7 @@ from typing import Any
 from llvmlite import binding
 
 from detnewton.concurrency.resources import count_cores
-from detnewton.numerics.layout import KERNEL_SIGNATURES
+from detnewton.numerics.libraries import LIBRARIES
 from detnewton.numerics.parallel import map_in_threads
 
 # Numba would optimise each helper again inside each of its callers. `entry_points.py` optimises a whole kernel once.
@@ -27,13 +27,13 @@ def create_target_machine() -> Any:
     return target.create_target_machine(jit=True, opt=3, **describe_processor())
 
 
-def compile_kernels() -> tuple[list[bytes], bool]:
-    """Return an object file for each entry of `KERNEL_SIGNATURES`, and whether they need no symbol of Numba."""
-    process_count = min(count_cores(), len(KERNEL_SIGNATURES))
+def compile_kernels(library: str) -> tuple[list[bytes], bool]:
+    """Return an object file for each entry of `LIBRARIES[library]`, and whether they need no symbol of Numba."""
+    process_count = min(count_cores(), len(LIBRARIES[library]))
 
     def run_compiler(first_index: int) -> Any:
-        indexes = range(first_index, len(KERNEL_SIGNATURES), process_count)
-        command = [sys.executable, "-P", "-m", "detnewton.numerics.entry_points", *map(str, indexes)]
+        indexes = range(first_index, len(LIBRARIES[library]), process_count)
+        command = [sys.executable, "-P", "-m", "detnewton.numerics.entry_points", library, *map(str, indexes)]
         return json.loads(subprocess.check_output(command, env=os.environ | _COMPILER_ENVIRONMENT).splitlines()[-1])
 
     results = [result for part in map_in_threads(run_compiler, range(process_count), process_count) for result in part]

@@ -4,6 +4,7 @@ An entry point receives an address and `MAX_AXIS_COUNT` dimensions for each argu
 """
 
 import gc
+import importlib
 import itertools
 import json
 import sys
@@ -17,7 +18,9 @@ from numba.extending import intrinsic
 
 from detnewton.numerics import hessian_kernel, kernels, row_kernels, store_kernel
 from detnewton.numerics.compilation import create_target_machine
-from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
+from detnewton.numerics.ids.signatures import ID_KERNELS
+from detnewton.numerics.layout import MAX_AXIS_COUNT
+from detnewton.numerics.libraries import LIBRARIES
 from detnewton.numerics.parquet import pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
@@ -51,9 +54,17 @@ def compile_object_file(name: str, type_codes: str) -> tuple[bytes, bool]:
     return machine.emit_object(module), all(name.startswith("llvm.") for name in imported_names)
 
 
+def _find_kernel(name: str) -> tuple[Any, tuple[int, ...]]:
+    for module_name, signatures in ID_KERNELS.items():
+        if name in signatures:
+            module = importlib.import_module(f"detnewton.numerics.ids.{module_name}")
+            return getattr(module, name), tuple(int(argument[1]) for argument in signatures[name].split())
+    return _KERNELS[name]
+
+
 def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
-    """Return the symbol and the LLVM assembly of an entry of `KERNEL_SIGNATURES`."""
-    kernel, axis_counts = _KERNELS[name]
+    """Return the symbol and the LLVM assembly of a kernel signature."""
+    kernel, axis_counts = _find_kernel(name)
     cell_types = (numba.from_dtype(np.dtype(code)) for code in type_codes)
     argument_types = [
         types.Array(cell_type, axis_count, "C") if axis_count else cell_type
@@ -96,6 +107,6 @@ def _define_unpacking(tuple_type: Any) -> Any:
 
 if __name__ == "__main__":
     gc.disable()
-    results = [compile_object_file(*KERNEL_SIGNATURES[int(index)]) for index in sys.argv[1:]]
+    results = [compile_object_file(*LIBRARIES[sys.argv[1]][int(index)]) for index in sys.argv[2:]]
     print(json.dumps([(code.hex(), is_self_contained) for code, is_self_contained in results]))
     gc.freeze()  # Spares the interpreter's exit a collection.

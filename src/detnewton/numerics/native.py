@@ -19,7 +19,9 @@ import numpy as np
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
+from detnewton.numerics.ids.signatures import ID_KERNELS
+from detnewton.numerics.layout import MAX_AXIS_COUNT
+from detnewton.numerics.libraries import LIBRARIES, find_library
 
 _SOURCE_MODULES = (
     "compilation",
@@ -49,46 +51,47 @@ def call_kernel(name: str, *arguments: np.ndarray | float) -> None:
         addresses.append(argument.ctypes.data)
         dimensions.extend(argument.shape + (0,) * (MAX_AXIS_COUNT - argument.ndim))
         type_codes += argument.dtype.char
-    load_kernels()[name, type_codes](addresses.buffer_info()[0], dimensions.buffer_info()[0])
+    load_kernels(find_library(name))[name, type_codes](addresses.buffer_info()[0], dimensions.buffer_info()[0])
 
 
-def load_kernels() -> dict[tuple[str, str], Any]:
-    """Return the function of each entry of `KERNEL_SIGNATURES`, compiling them if the cache lacks them."""
+def load_kernels(library: str = "dense") -> dict[tuple[str, str], Any]:
+    """Return the function of each entry of `LIBRARIES[library]`, compiling them if the cache lacks them."""
     with _LOAD_LOCK:
-        return _load_engine()[1]
+        return _load_engine(library)[1]
 
 
 @cache
-def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
+def _load_engine(library: str) -> tuple[Any, dict[tuple[str, str], Any]]:
     """Return the engine, which owns the machine code, and the functions. A replica never needs these imports."""
     from llvmlite import binding
 
     from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
 
-    machine = create_target_machine()
-    path = _get_cache_path(f"{machine.triple} {describe_processor()}")
+    machine, signatures = create_target_machine(), LIBRARIES[library]
+    path = _get_cache_path(f"{machine.triple} {describe_processor()}", library)
     if (content := _read_cache(path)) is not None:
         object_files = msgspec.msgpack.decode(content, type=list[bytes])
     else:
-        object_files, is_self_contained = compile_kernels()
+        object_files, is_self_contained = compile_kernels(library)
         if is_self_contained:
             _write_cache(path, msgspec.msgpack.encode(object_files))
         else:
             from detnewton.numerics.entry_points import compile_object_file
 
-            compile_object_file(*KERNEL_SIGNATURES[-1])  # It registers Numba's symbols in this process.
+            compile_object_file(*signatures[-1])  # It registers Numba's symbols in this process.
     engine = binding.create_mcjit_compiler(binding.parse_assembly(""), machine)
     for object_file in object_files:
         engine.add_object_file(binding.ObjectFileRef.from_data(object_file))
     engine.finalize_object()
-    return engine, {key: _ENTRY_POINT_TYPE(engine.get_function_address("_".join(key))) for key in KERNEL_SIGNATURES}
+    return engine, {key: _ENTRY_POINT_TYPE(engine.get_function_address("_".join(key))) for key in signatures}
 
 
-def _get_cache_path(target: str) -> Path:
+def _get_cache_path(target: str, library: str = "dense") -> Path:
     """Return a path that changes with the sources and the target. The code needs no library, whatever compiled it."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
     digest = hashlib.sha256(repr((target, options)).encode())
-    for name in _SOURCE_MODULES:
+    id_modules = [f"ids/{name}" for name in ("signatures", *ID_KERNELS)] if library == "ids" else []
+    for name in (*_SOURCE_MODULES, *id_modules):
         digest.update((Path(__file__).parent / f"{name}.py").read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "detnewton", f"kernels-{digest.hexdigest()[:32]}.bin")

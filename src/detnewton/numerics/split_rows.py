@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.moments import combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
 from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
@@ -54,6 +55,7 @@ class RowSlice:
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
         self.segment_columns: list[SegmentColumn] = []
+        self.id_blocks: list[IdBlock] = []
 
     @cached_property
     def max_click_weight(self) -> float:
@@ -96,6 +98,14 @@ class SplitRows:
         for part, codes in self._divide_values(column.codes):
             part.segment_columns.append(SegmentColumn(column.names, codes))
         self.byte_count += column.codes.nbytes
+
+    def add_id_block(self, block: IdBlock) -> None:
+        """Append the next id field. `block` has all rows of the split. `byte_count` excludes its dictionary."""
+        start = 0
+        for part in self.slices:
+            part.id_blocks.append(block.slice_rows(start, start + part.block.row_count))
+            start += part.block.row_count
+        self.byte_count += block.byte_count
 
     def set_corrections(self, corrections: np.ndarray) -> None:
         for part, values in self._divide_values(corrections):

@@ -1,0 +1,1 @@
+"""Id columns in memory, and the kernels of the id optimizer."""

@@ -1,0 +1,43 @@
+"""The cells of one id field in consecutive rows."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from detnewton.numerics.ids.dictionary import IdDictionary
+
+MAX_ID_VALUE = 1e15
+"""The largest magnitude in `IdBlock.values`. Its square must fit in float32."""
+
+
+@dataclass(frozen=True, eq=False)
+class IdBlock:
+    """Arrays are contiguous and have no padding. An id that occurs twice in a row counts twice."""
+
+    dictionary: IdDictionary
+    slots: np.ndarray
+    """uint32. Without `offsets` there is one for each row, which is `NULL_SLOT` for a null cell."""
+    offsets: np.ndarray | None = None
+    """int64, from 0 to `len(slots)`. Row `i` has `slots[offsets[i] : offsets[i + 1]]`."""
+    values: np.ndarray | None = None
+    """float32 and finite, one for each entry of `slots`. They require `offsets`, and are 1 by default."""
+
+    @property
+    def row_count(self) -> int:
+        return len(self.slots) if self.offsets is None else len(self.offsets) - 1
+
+    @property
+    def byte_count(self) -> int:
+        return sum(array.nbytes for array in self.get_arrays())
+
+    def get_arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Return the slots, offsets and values as kernels take them: an absent array is empty."""
+        offsets = np.empty(0, np.int64) if self.offsets is None else self.offsets
+        return self.slots, offsets, np.empty(0, np.float32) if self.values is None else self.values
+
+    def slice_rows(self, start: int, stop: int) -> "IdBlock":
+        if self.offsets is None:
+            return IdBlock(self.dictionary, self.slots[start:stop])
+        entries = slice(self.offsets[start], self.offsets[stop])
+        values = None if self.values is None else self.values[entries]
+        return IdBlock(self.dictionary, self.slots[entries], self.offsets[start : stop + 1] - entries.start, values)
