@@ -61,6 +61,8 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     candidate_id = call_operation("create_retrain", body={"snapshot": "hour-1", "publish": False})["id"]
     candidate_version = call_operation("get_retrain", id=candidate_id, query="wait=55")["version"]
     call_operation("promote_candidate", body={"version": candidate_version})
+    call_operation("get_coefficients", 404, digest="0" * 64)
+    call_operation("prune_coefficients", body={"before": version})
     call_operation("forget_workers", body={"site": "default"})
     call_operation("set_schedule", body={"interval_seconds": 1800})
     call_operation("create_retrain", body={"snapshot": "hour-1", "model": "other"})

@@ -102,6 +102,8 @@ def open_trainer(
     # The gate skips unfit older snapshots. The model of a rejected retrain is returned too.
     settings = structs.replace(settings, minimum_coverage=1.0, gate=settings.window > 1)
     overrides: dict[str, dict[str, object]] = {"snapshots": {"trust_listing": True, "independent_windows": True}}
+    if state_directory is None:
+        overrides["history"] = {"max_vector_bytes": 0}
     if memory_limit is not None:
         overrides["worker"] = {"memory_limit": memory_limit}
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)

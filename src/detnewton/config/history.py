@@ -12,6 +12,8 @@ class HistoryConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     record_retention_hours: Annotated[float, Meta(ge=0)] = 7 * 24
     max_record_bytes: Annotated[int, Meta(ge=0)] = 20 * 2**30
     """The oldest records expire early while the retained ones exceed this size on a replica."""
+    max_vector_bytes: Annotated[int, Meta(ge=0)] = 16 * 2**30
+    """For the long vectors of the newest id rounds, which replay and resume them. With 0, the leader stores none."""
     min_free_bytes: Annotated[int, Meta(ge=0)] = 64 * 2**20
     """A replica refuses blobs that would leave less free space, so that the store and retention can still write."""
     maintenance_interval_seconds: Annotated[float, Meta(gt=0)] = 30.0

@@ -85,4 +85,5 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     """`Baseline.encode_blob` of a converged model, for its entry."""
     is_checkpoint: bool = False
     coefficient_digest: str | None = None
-    """For `is_checkpoint` and `coefficient_digest`, see `Entry`."""
+    vector_digests: tuple[str, ...] = ()
+    """For the last three fields, see `Entry`."""

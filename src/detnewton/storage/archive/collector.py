@@ -12,7 +12,12 @@ from detnewton.storage.archive.documents import collect_document_digests, select
 from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.follower import Follower
 from detnewton.storage.archive.head import Head, replace_head
-from detnewton.storage.archive.retention import collect_digests, find_expired_version, scan_versions
+from detnewton.storage.archive.retention import (
+    collect_digests,
+    find_expired_version,
+    scan_versions,
+    select_retained_vectors,
+)
 from detnewton.storage.consensus.store import Store
 
 
@@ -57,6 +62,7 @@ class GarbageCollector:
             await self._follower.confirm_head()  # The earlier upload may have been committed.
         digests, latest = self._local.get_superseded_digests(), self._follower.latest
         digests -= collect_document_digests(self._follower.head, self._follower.root)
+        digests.difference_update(latest.entry.vector_digests if latest else ())
         # A slow replica can receive the upload of a version after its commit.
         if digests - (
             {latest.digest, latest.entry.record_digest, *latest.entry.get_blob_digests()} if latest else set()
@@ -72,9 +78,12 @@ class GarbageCollector:
         await self._follower.confirm_head()
         candidates -= await self._local.run_write(partial(self._delete_superseded_documents, candidates))
         await self._local.run_write(self._expire_records)
-        garbage = self._select_garbage(await self._select_unreferenced(candidates))
+        unreferenced, excess_vectors = await self._select_unreferenced(candidates)
+        if excess_vectors:  # No version requires them, so the long commits of an id model need not fail.
+            await self._local.run_write(partial(blobs.collect_blobs, excess_vectors))
+        garbage = self._select_garbage(unreferenced)
         if garbage and await self._fail_commits_in_flight():
-            await self._local.run_write(partial(blobs.collect_blobs, await self._select_unreferenced(garbage)))
+            await self._local.run_write(partial(blobs.collect_blobs, (await self._select_unreferenced(garbage))[0]))
         remaining_digests = await asyncio.to_thread(blobs.list_digests)
         self._forget_obsolete(garbage - remaining_digests)
         self.record_bytes = await asyncio.to_thread(lambda: sum(map(blobs.get_size, remaining_digests)))
@@ -98,7 +107,8 @@ class GarbageCollector:
         # The size limit does not count the blobs that a lagging replica has yet to fetch.
         self._index.expire_records(max(own_version, self._archive.get_majority_expired_version()))
         self._expired_version = self._index.state.expired_version
-        digests = collect_digests(item for item in versions if item.version <= self._expired_version)
+        expired = [item for item in versions if item.version <= self._expired_version]
+        digests = collect_digests(expired).union(*(item.vector_digests for item in expired))
         previous_digests, self._coefficient_digests = (
             self._coefficient_digests,
             {*self._index.state.coefficient_versions},
@@ -115,11 +125,17 @@ class GarbageCollector:
             if digest not in deleted_digests and identified_at > oldest_time
         }
 
-    async def _select_unreferenced(self, digests: set[str]) -> set[str]:
+    async def _select_unreferenced(self, digests: set[str]) -> tuple[set[str], set[str]]:
+        """Return those that no retained version names, and the vectors that exceed `max_vector_bytes`."""
         digests = await asyncio.to_thread(self._exclude_documents, digests, self._index.state.head)
         retained = await asyncio.to_thread(scan_versions, self._index, self._index.state.get_retained_versions())
-        digests = digests - self._index.state.coefficient_versions.keys()
-        return set() if retained.unreadable_versions else digests - collect_digests(retained.versions)
+        if retained.unreadable_versions:
+            return set(), set()
+        digests = digests - self._index.state.coefficient_versions.keys() - collect_digests(retained.versions)
+        vectors = {digest for item in retained.versions for digest in item.vector_digests}
+        arguments = retained.versions, self._index.blobs, self._config.max_vector_bytes
+        retained_vectors = await asyncio.to_thread(select_retained_vectors, *arguments) if vectors else set()
+        return digests - vectors, (digests & vectors) - retained_vectors
 
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""

@@ -118,6 +118,8 @@ class Entry(Document, frozen=True, kw_only=True):
     """A round of an id model before the last. It moves no channel, and `model`, which lacks the ids, is not served."""
     coefficient_digest: Digest | None = None
     """Of an id model's coefficient file. Unlike a record, it is kept until an entry prunes it."""
+    vector_digests: tuple[Digest, ...] = ()
+    """The long vectors that replay this id round, or resume from it. No replica must keep or repair them."""
     pruned_digests: tuple[Digest, ...] = ()
     """In a placeholder: the coefficient files that an operator has removed."""
 
@@ -282,6 +284,7 @@ def build_round_entry(
             model=msgspec.Raw(msgspec.json.encode(commit.model)),
             baseline=commit.baseline,
             is_checkpoint=commit.is_checkpoint,
+            vector_digests=commit.vector_digests,
             coefficient_digest=commit.coefficient_digest,
         ),
         parent,
@@ -352,6 +355,7 @@ def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
         baseline=None,
         is_checkpoint=False,
         coefficient_digest=None,
+        vector_digests=(),
         pruned_digests=(),
     )
 

@@ -15,6 +15,7 @@ class RetainedVersion(msgspec.Struct, frozen=True):
     committed_at: float
     blob_digests: set[str]
     entry_digest: str
+    vector_digests: tuple[str, ...] = ()
 
 
 class RetainedRange(msgspec.Struct, frozen=True):
@@ -34,13 +35,26 @@ def scan_versions(index: VersionIndex, versions: range) -> RetainedRange:
         else:
             entry = encoded.entry
             result.versions.append(
-                RetainedVersion(version, entry.committed_at, entry.get_blob_digests(), encoded.digest)
+                RetainedVersion(
+                    version, entry.committed_at, entry.get_blob_digests(), encoded.digest, entry.vector_digests
+                )
             )
     return result
 
 
 def collect_digests(versions: Iterable[RetainedVersion]) -> set[str]:
     return {digest for retained in versions for digest in retained.blob_digests}
+
+
+def select_retained_vectors(versions: Sequence[RetainedVersion], blobs: BlobDirectory, max_bytes: int) -> set[str]:
+    """Return the vectors of as many of the last `versions` as fit in `max_bytes`."""
+    digests: set[str] = set()
+    for retained in reversed(versions):
+        added_digests = set(retained.vector_digests) - digests
+        if (max_bytes := max_bytes - sum(map(blobs.get_size, added_digests))) < 0:
+            break
+        digests |= added_digests
+    return digests
 
 
 def find_expired_version(

@@ -1,0 +1,55 @@
+"""Long vectors reach each node once, by digest."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.codec import compute_digest
+from tests.network_faults.harness import build_assignment, build_request
+
+VECTOR_BYTES = 5_000_000
+VECTORS = [np.random.default_rng(seed).bytes(VECTOR_BYTES) for seed in range(3)]
+
+
+def build_id_request(round_number, indices, epoch=1):
+    vectors = {compute_digest(VECTORS[index]): VECTORS[index] for index in indices}
+    return replace(build_request(round_number, epoch=epoch), id_count=VECTOR_BYTES // 4, vectors=vectors)
+
+
+async def deliver_request(replica, workers, request):
+    """Return the number of vectors that `replica` has sent so far."""
+    replica.hub.set_request(request)
+    for worker in workers:
+        await worker.wait_for_request(request)
+        assert worker.request.vectors == request.vectors
+    return replica.hub.get_byte_counts()[0] // VECTOR_BYTES
+
+
+async def test_each_vector_crosses_to_a_site_once_even_after_a_failover(network):
+    first, second = await network.start_replica(), await network.start_replica()
+    relay_url, _ = network.start_relay("relay", [first.url, second.url])
+    workers = [network.start_scripted_worker(name, [], [relay_url]) for name in "ab"]
+    first.hub.set_assignment(build_assignment())
+    assert await deliver_request(first, workers, build_id_request(1, [0, 1])) == 2
+    assert await deliver_request(first, workers, build_id_request(2, [0, 2])) == 3
+
+    workers.append(network.start_scripted_worker("late", [], [relay_url]))
+    second.hub.set_assignment(build_assignment(epoch=2))
+    assert await deliver_request(second, workers, build_id_request(2, [0, 2], epoch=2)) == 0
+
+
+async def test_request_that_is_replaced_during_its_transfer_does_not_block_the_next(network):
+    replica = await network.start_replica()
+    worker = network.start_scripted_worker("a", [replica.url])
+    replica.hub.set_assignment(build_assignment())
+    await deliver_request(replica, [worker], build_id_request(1, [0]))
+    final_request, handle_messages = build_id_request(3, [2]), worker.uplink.handle_messages
+
+    def replace_request(link, messages):
+        worker.uplink.handle_messages = handle_messages
+        replica.hub.set_request(final_request)
+        handle_messages(link, messages)
+
+    worker.uplink.handle_messages = replace_request
+    replica.hub.set_request(build_id_request(2, [1]))
+    await worker.wait_for_request(final_request)
+    assert await deliver_request(replica, [worker], build_id_request(4, [0, 1])) == 4
