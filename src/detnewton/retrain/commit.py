@@ -10,13 +10,16 @@ from detnewton.errors import MissingClassError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
+from detnewton.id_optimizer.sums import IdSums
+from detnewton.id_optimizer.vectors import Vectors
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs, get_part_key
-from detnewton.optimizer.update import Update, apply_round
+from detnewton.optimizer.update import Update
 from detnewton.retrain.conventions import check_integer_ranges, describe_conventions
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.instructions import Commit
+from detnewton.retrain.optimizers import add_id_coefficients
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.split_reports import build_split_reports
@@ -46,9 +49,17 @@ class CommitDraft:
     parent: Checkpoint
     baseline: Baseline | None
     """Set in the round in which the model converges."""
+    id_sums: IdSums | None
+    vectors: Vectors
+    """Those that no earlier round has stored."""
 
-    def encode_record(self) -> Commit:
-        record, blob = self.record, encode_value(self.record)
+    def encode_record(self, stores_vectors: bool = True) -> Commit:
+        record, vectors, vector_digests = self.record, dict[str, bytes](), set[str]()
+        if self.id_sums and stores_vectors:
+            sums_digest = compute_digest(sums_blob := encode_value(self.id_sums))
+            record, vectors = replace(record, id_sums_digest=sums_digest), {sums_digest: sums_blob, **self.vectors}
+            vector_digests = {*vectors, *self.parent.list_vector_digests()}
+        blob = encode_value(record)
         blobs = {(digest := compute_digest(blob)): blob, **self.blobs}
         references = filter(None, (self.parent.optimizer.reference_digest, self.reference_digest))
         inputs = record.spec_digest, record.parent_checkpoint_digest, *self.parent.table_digests
@@ -56,12 +67,15 @@ class CommitDraft:
             model=record.model,
             summary=record.summary,
             outcome=record.outcome,
-            blobs=blobs,
+            blobs=blobs | vectors,
             record_digest=digest,
             checkpoint_digest=record.checkpoint_digest,
             reference_digest=self.reference_digest,
             dependency_digests=sorted({*blobs, *inputs, *references}),
             baseline=self.baseline.encode_blob() if self.baseline else None,
+            is_checkpoint=bool(record.id_step) and record.outcome is None,
+            coefficient_digest=record.model.ids.sha256 if record.model.ids else None,
+            vector_digests=tuple(sorted(vector_digests)),
         )
 
 
@@ -85,8 +99,11 @@ class ClosedRound:
         Raise `InputError` as `apply_round` and `check_integer_ranges` do, and `UnfitSnapshotsError` as `judge_round`.
         """
         parent, collector = self.round.parent, self.round.collector
+        id_sums = collector.add_up_id_sums()
         try:
-            update = apply_round(self.round.state, parent.reference, self.inputs)
+            update, ids, id_step, vectors = self.round.optimizer.apply_round(
+                self.inputs, id_sums, collector.thread_count
+            )
         except MissingClassError as error:
             if cause := next(iter(self.shard_errors.values()), None):
                 raise MissingClassError(f"{error}, apart from the missing data: {cause}") from error
@@ -100,6 +117,7 @@ class ClosedRound:
             self.round.draft,
             format_version=FORMAT_VERSION,  # The draft has that of the parent checkpoint.
             optimizer=update.state,
+            ids=ids,
             table_digests=[digest for digest, _ in table_blobs],
             split_errors=self.split_errors,
             worker_count=self.worker_count,
@@ -107,31 +125,40 @@ class ClosedRound:
         if published is None:
             model = self._build_model(update, version)
             checkpoint, outcome = self._decide_outcome(update, checkpoint)
+            if ids and outcome:
+                model = add_id_coefficients(model, ids, vectors)
         else:
             model, outcome = replace(published, version=version), None
         reference_digest, checkpoint_blob = update.state.reference_digest, encode_value(checkpoint)
         reference_blob = (update.reference_blob or parent.reference_blob) if reference_digest else None
-        result = Parent(checkpoint, checkpoint_blob, compute_digest(checkpoint_blob), update.reference, reference_blob)
+        result = Parent(
+            checkpoint, checkpoint_blob, compute_digest(checkpoint_blob), update.reference, reference_blob, vectors
+        )
         spec_blob = encode_value(spec)
         record = RoundRecord(
             spec_digest=compute_digest(spec_blob),
             parent_checkpoint_digest=parent.checkpoint_digest,
             checkpoint_digest=result.checkpoint_digest,
-            request=replace(collector.request, columns=b""),
+            request=self.round.recorded_request,
             inputs=_remove_snapshot_sums(self.inputs),
             response_tags=[collector.tags[get_part_key(response)] for response in self.inputs.responses],
             step=update.step,
             model=model,
             summary=self._build_summary(update, version),
             outcome=outcome,
+            id_step=id_step,
         )
         blobs = {result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
         if reference_digest and update.reference_blob:
             blobs[reference_digest] = update.reference_blob
+        if model.ids:
+            blobs[model.ids.sha256] = bytes(model.ids.get_table().content)
+        new_vectors = {digest: blob for digest, blob in vectors.items() if digest not in parent.vectors}
         if parent.checkpoint.optimizer.round_count == 0:
+            new_vectors.update(parent.vectors)
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
         baseline = checkpoint.review.baseline if checkpoint.review and outcome and model.converged else None
-        return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline), result
+        return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline, id_sums, new_vectors), result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None

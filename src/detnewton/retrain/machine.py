@@ -25,10 +25,12 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSet
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
+from detnewton.retrain.id_start import add_id_state
 from detnewton.retrain.instructions import (
     Allocate,
     Broadcast,
@@ -85,12 +87,15 @@ class RetrainStart:
     checkpoint: bytes | None = None
     table_blobs: Mapping[str, bytes] = field(default_factory=dict)
     """Those that `checkpoint` names. Without them, the splits are planned again."""
+    vectors: dict[str, bytes] = field(default_factory=dict)
+    """Those that `checkpoint` names, which is ignored without them. The machine empties it, to free them later."""
     previous_checkpoint: bytes | None = None
     """The last published retrain's."""
     reference_blob: bytes | None = None
     """The one that `checkpoint`, or else `previous_checkpoint`, names."""
     previous_reference_blob: bytes | None = None
     """With a `checkpoint`, the one that `previous_checkpoint` names, in case the retrain starts again."""
+    thread_count: int = 1
 
 
 class RetrainMachine:
@@ -108,6 +113,11 @@ class RetrainMachine:
         self._planner = planner
         self._submit_time = now - start.age_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        try:
+            self._parent = self._parent and self._parent.add_vectors(start.vectors)
+        except KeyError:
+            self._parent = None
+        start.vectors.clear()
         if self._parent and self._parent.checkpoint.format_version != FORMAT_VERSION:
             self._parent = None
         self.assignment = Assignment(
@@ -126,7 +136,8 @@ class RetrainMachine:
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
-            has_local_steps=get_method(settings).uses_local_steps and not get_method(settings).always_pools,
+            has_local_steps=get_method(settings).uses_local_steps
+            and not (get_method(settings).always_pools or settings.ids),
         )
         registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
         comparisons = list(map(planner.create_comparison, catalogs, registries))
@@ -204,7 +215,8 @@ class RetrainMachine:
         if (outcome := draft.record.outcome) is not None:
             self._final_commit = draft.record
             is_published = outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
-            self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
+            checkpoint = self._parent.checkpoint
+            self._is_over = not is_published or bool(checkpoint.ids) or plan_renewal(checkpoint.optimizer) is None
         self._round, self._closed, self.members.is_urgent = None, None, True
 
     def get_progress(self, now: float) -> Progress:
@@ -309,12 +321,13 @@ class RetrainMachine:
         members.needs_plan = False
         members.profiles = self._assessment = None
         encoding = self._parent.checkpoint.encoding if self._parent else None
-        if encoding and previous is None:  # An earlier leader has profiled at least the splits that it has counted.
+        if encoding and previous is None and table.settings.needs_encoding:
+            # An earlier leader has profiled at least the splits that it has counted.
             counted = self._resumed[0] if self._resumed else table
             self._late_files.set_splits(counted, np.isnan(counted.training_weights))
         self._late_files.set_table(table)
         if self._parent is None or self._late_files.is_due:
-            names = [column.name for column in encoding.columns] if encoding else self._start.window.feature_names
+            names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
             if names is None or not any(worker.is_usable for worker in workers.values()):
                 # This plan only explains the delay. The next inventory replaces it.
@@ -327,7 +340,7 @@ class RetrainMachine:
                 members.profiles = ProfileRound(supervisor, self.assignment, names, awaited_splits, now)
                 self._broadcast_profile_request(members.profiles)
                 return
-            self._parent = self._create_parent(names)
+            self._parent = self._create_parent(*plan_encoding(names, table.settings))
         checkpoint = self._parent.checkpoint
         if resumed:
             supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
@@ -392,7 +405,9 @@ class RetrainMachine:
             encoding=encoding,
             corrections=served.corrections if settings.gate or settings.holdout_fraction else (),
         )
-        return Parent.load(encode_value(checkpoint), reference_blob)
+        is_compared = served.model is not None and (settings.gate or settings.holdout_fraction > 0)
+        checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if is_compared else None)
+        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors(vectors)
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""
@@ -402,7 +417,16 @@ class RetrainMachine:
         if not reopen_count and not is_renewal:
             supervisor.exclusion.readmit_splits(is_needed=False)
         is_included, epoch = supervisor.exclusion.find_included(), self.assignment.epoch
-        self._round = Round(self._parent, supervisor.layout_id, is_included, epoch, reopen_count, is_renewal)
+        self._round = Round(
+            self._parent,
+            supervisor.layout_id,
+            is_included,
+            epoch,
+            reopen_count,
+            is_renewal,
+            float(supervisor.table.byte_counts.sum()),
+            self._start.thread_count,
+        )
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()

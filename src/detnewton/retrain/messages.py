@@ -13,6 +13,7 @@ import numpy as np
 from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
+from detnewton.id_optimizer.sums import IdSums
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.objective.profile import SplitProfile
@@ -96,15 +97,17 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Of the split table. A worker waits for an allocation with the same."""
     columns: bytes = b""
     """Encoded `Columns`. Records omit them."""
-    id_count: int | None = None
-    """The size of an id model's vocabulary, or an estimate in the round that counts the ids. None if it is dense."""
+    id_task: bytes = b""
+    """For an id model: an encoded `IdTask`, whose dense part is `task`."""
+    id_count: int = 0
+    """The size of the vocabulary. In the round that counts the ids it is an estimate, and 0 in the record."""
     vectors: dict[str, bytes] = {}
-    """The long vectors that `task` names, by digest."""
+    """The long vectors that `id_task` names, by digest."""
 
     @property
     def transfer_seconds(self) -> float:
         """What timeouts allow for the long vectors of this request and of its answers."""
-        return (self.id_count or 0) / _IDS_PER_SECOND
+        return self.id_count / _IDS_PER_SECOND
 
     def strip_vectors(self) -> "RoundRequest":
         """Keep only their digests. The transport sends each vector by itself, once."""
@@ -128,9 +131,9 @@ class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):
 class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     """One part from a worker, or a batch from a relay.
 
-    Without `hessian`, each part is accepted or rejected by itself. With it, the submission is atomic, and is one backup
-    or primary parts of one site: if one is rejected, the others are rejected as OVERLAPPING_SUM, and may be summed and
-    sent again.
+    Without `hessian` or `id_sums`, each part is accepted or rejected by itself. Otherwise the submission is atomic, and
+    is one backup or primary parts of one site: if one is rejected, the others are rejected as OVERLAPPING_SUM, and may
+    be summed and sent again.
     """
 
     tag: RoundTag
@@ -138,6 +141,11 @@ class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     parts: list[Part]
     hessian: np.ndarray | None = None
     """Packed upper triangle: the plain sum over the contributions. A relay adds in float64."""
+    id_sums: IdSums | None = None
+
+    @property
+    def is_atomic(self) -> bool:
+        return self.hessian is not None or self.id_sums is not None
 
     def __post_init__(self) -> None:
         if len(self.parts) != len(self.contributions):

@@ -14,18 +14,21 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value, read_format_version
 from detnewton.formats.gate_baseline import decode_offset_request
 from detnewton.formats.reports import Outcome, RoundSummary
+from detnewton.id_optimizer.start import restart_id_state
+from detnewton.id_optimizer.state import IdState
+from detnewton.id_optimizer.update import IdStepRecord
+from detnewton.id_optimizer.vectors import Vectors
 from detnewton.model import Model
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
-from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.snapshot_sums import AddedOffset
 from detnewton.optimizer.start import change_splits, plan_renewal, restart_optimizer
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.step import StepRecord
-from detnewton.optimizer.task import RoundTask
 from detnewton.retrain.messages import RoundRequest, RoundTag
+from detnewton.retrain.optimizers import DenseOptimizer, IdOptimizer, RoundOptimizer
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.verdicts.review import Review
@@ -63,6 +66,11 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     encoding: Encoding | None = None
     corrections: tuple[Correction, ...] = ()
     """Of the margins at `optimizer.current_point`."""
+    ids: IdState | msgspec.UnsetType = msgspec.UNSET
+    """Of an id model. `optimizer` is then its dense part."""
+
+    def list_vector_digests(self) -> list[str]:
+        return self.ids.list_vector_digests() if self.ids else []
 
     def decode_table(self, read_blob: Callable[[str], bytes]) -> SplitTable:
         settings, blobs = self.optimizer.settings, list(map(read_blob, self.table_digests)) or [self.split_table]
@@ -86,6 +94,9 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     model: Model
     summary: RoundSummary
     outcome: Outcome | None
+    id_step: IdStepRecord | msgspec.UnsetType = msgspec.UNSET
+    id_sums_digest: str | msgspec.UnsetType = msgspec.UNSET
+    """Of the `IdSums` of exactly the parts in `inputs.responses`, unless the leader stores no vectors."""
 
 
 class Parent(msgspec.Struct, frozen=True, eq=False):
@@ -96,6 +107,8 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
     checkpoint_digest: str
     reference: Reference | None
     reference_blob: bytes | None
+    vectors: Vectors = {}
+    """Those that the checkpoint names. The audit checks P1 and P3 without them."""
 
     @classmethod
     def load(cls, checkpoint_blob: bytes, reference_blob: bytes | None) -> Self:
@@ -107,14 +120,17 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             raise DetnewtonError(f"the checkpoint's reference {reference_digest} is missing or corrupt")
         return cls(checkpoint, checkpoint_blob, digest, decode_value(reference_blob, Reference), reference_blob)
 
+    def add_vectors(self, blobs: Vectors) -> Self:
+        """Raise `KeyError` unless `blobs` has each one that the checkpoint names."""
+        vectors = {digest: blobs[digest] for digest in self.checkpoint.list_vector_digests()}
+        return msgspec.structs.replace(self, vectors=vectors)
+
     def plan_round(
         self, result: Checkpoint, is_renewal: bool, epoch: int, reopen_count: int
-    ) -> tuple[OptimizerState, RoundTask, RoundRequest]:
-        """Return the state, the task and the request of a round whose objective has the splits of `result`."""
-        state = self._derive_state(result)
-        if is_renewal:
-            state = plan_renewal(state) or state
-        task = build_task(state)
+    ) -> tuple[RoundOptimizer, RoundRequest]:
+        """Return the optimizer and the request of a round whose objective has the splits of `result`."""
+        optimizer = self._derive_optimizer(result, is_renewal)
+        state, task = optimizer.state, optimizer.task
         # A struct's map header counts its unset fields too, and widens at 16, which would change the earlier rounds.
         fields = msgspec.structs.asdict(task)
         encoded_task = encode_value({name: value for name, value in fields.items() if value is not msgspec.UNSET})
@@ -126,14 +142,24 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             task=encoded_task,
             layout_id=result.layout_id,
         )
-        return state, task, request
+        return optimizer, optimizer.extend_request(request)
 
-    def _derive_state(self, result: Checkpoint) -> OptimizerState:
+    def _derive_optimizer(self, result: Checkpoint, is_renewal: bool) -> RoundOptimizer:
         old, state = self.checkpoint, self.checkpoint.optimizer
         if result.review and not state.snapshot_query:
             state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
             if old.format_version <= _LAST_OFFSET_REQUEST_FORMAT_VERSION:
                 state = _restore_offset_request(state, self.checkpoint_blob)
+        if old.ids:
+            ids = msgspec.structs.replace(old.ids, dense=state)
+            if state.frame and (result.layout_id, result.excluded_splits) != (old.layout_id, old.excluded_splits):
+                ids = restart_id_state(ids, "the included splits have changed, so the workers count the ids again")
+            return IdOptimizer(ids, self.vectors)
+        state = self._change_splits(state, result)
+        return DenseOptimizer((plan_renewal(state) if is_renewal else None) or state, self.reference)
+
+    def _change_splits(self, state: OptimizerState, result: Checkpoint) -> OptimizerState:
+        old = self.checkpoint
         if result.layout_id != old.layout_id and state.frame is not None:
             return restart_optimizer(state, "the files have changed")
 

@@ -11,6 +11,10 @@ from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import RetrainState, RoundKind, RoundSummary
 from detnewton.formats.settings import MINIMUM_COVERAGE, RetrainSpec
 from detnewton.formats.splits import SplitSize
+from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE
+from detnewton.id_optimizer.replay import verify_id_step
+from detnewton.id_optimizer.state import IdState
+from detnewton.id_optimizer.sums import IdSums
 from detnewton.model import Model
 from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.convergence import GAP_TOLERANCE
@@ -20,6 +24,7 @@ from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import ContributionLayout, RoundTask
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.messages import RoundRequest
+from detnewton.retrain.optimizers import IdOptimizer, add_id_coefficients
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored
 from detnewton.scheduler.split_table import SplitTable
 
@@ -32,8 +37,8 @@ class VerifiedRound(msgspec.Struct, frozen=True, kw_only=True):
     """None in a retrain's first round."""
 
 
-def verify_record(record_digest: str, read_blob: Callable[[str], bytes]) -> VerifiedRound:
-    """Raise AuditError on the first violation."""
+def verify_record(record_digest: str, read_blob: Callable[[str], bytes], has_vectors: bool = True) -> VerifiedRound:
+    """Raise AuditError on the first violation. Unless `has_vectors`, the step of an id model is not replayed."""
 
     def read_verified_blob(digest: str) -> bytes:
         blob = read_blob(digest)
@@ -58,11 +63,13 @@ def verify_record(record_digest: str, read_blob: Callable[[str], bytes]) -> Veri
     is_excluded = table.build_mask(checkpoint.excluded_splits)
     included_splits = checkpoint.included_splits or np.flatnonzero(~is_excluded).tolist()
     summary, is_renewal = record.summary, record.summary.kind is RoundKind.RENEWAL
-    state, task, request = parent.plan_round(checkpoint, is_renewal, summary.epoch, summary.reopen_count)
+    optimizer, request = parent.plan_round(checkpoint, is_renewal, summary.epoch, summary.reopen_count)
     _verify_table(spec, table)
-    _verify_admission(record, request, task, table, included_splits)
+    _verify_admission(record, request, optimizer.task, table, included_splits)
     _verify_coverage(record, spec, table, included_splits)
-    _verify_model(record, parent, state, result)
+    _verify_model(record, parent, optimizer.state, result)
+    if isinstance(optimizer, IdOptimizer) and has_vectors:
+        _verify_ids(record, optimizer.ids, checkpoint, read_verified_blob)
     return VerifiedRound(
         model=record.model,
         summary=record.summary,
@@ -150,27 +157,42 @@ def _verify_coverage(record: RoundRecord, spec: RetrainSpec, table: SplitTable, 
     _require(is_declared and missing_shards == record.model.missing_shards, "P3: the model misstates what it includes")
 
 
+def _verify_ids(record: RoundRecord, parent: IdState, result: Checkpoint, read_blob: Callable[[str], bytes]) -> None:
+    if not (result.ids and record.id_step and record.id_sums_digest) or record.inputs.absent_splits:
+        raise AuditError("P5: the record of an id model lacks its state, its step or the sums of a split")
+    vectors = {digest: read_blob(digest) for digest in {*parent.list_vector_digests(), *result.list_vector_digests()}}
+    sums = decode_value(read_blob(record.id_sums_digest), IdSums)
+    verify_id_step(parent, vectors, record.inputs, sums, record.id_step, result.ids)
+    if accepted := result.optimizer.accepted:
+        is_same = any(np.array_equal(accepted.coefficients, item.point.dense) for item in result.ids.history[-1:])
+        _require(is_same, "P5: the dense coefficients are not those of the accepted point")
+    expected_ids = add_id_coefficients(record.model, result.ids, vectors).ids if record.outcome else msgspec.UNSET
+    _require(record.model.ids == expected_ids, "P5: the coefficient file is not that of the accepted point")
+
+
 def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, result: Parent) -> None:
     model = record.model
     _require(model.feature_names == parent.checkpoint.feature_names, "P5: the model's features are not the retrain's")
     _require(model.encoding == parent.checkpoint.encoding, "P5: the model's encoding is not the retrain's")
     coefficients = np.array([value for _, value in sorted(zip(model.feature_names, model.coefficients, strict=True))])
-    verify_step(
-        state,
-        parent.reference,
-        record.inputs,
-        record.step,
-        coefficients,
-        model.intercept,
-        result.reference,
-        record.format_version,
-        model.encoding,
-    )
+    if not parent.checkpoint.ids:
+        verify_step(
+            state,
+            parent.reference,
+            record.inputs,
+            record.step,
+            coefficients,
+            model.intercept,
+            result.reference,
+            record.format_version,
+            model.encoding,
+        )
     is_accepted = False
     if accepted := result.checkpoint.optimizer.accepted:
         origin_terms = compute_origin_terms(accepted.coefficients, state.feature_names, model.encoding)
         is_accepted = np.array_equal(accepted.coefficients + origin_terms, [*coefficients, model.intercept])
-    is_verified = is_accepted and model.gap_bound is not None and model.gap_bound <= GAP_TOLERANCE
+    tolerance = ID_GAP_TOLERANCE if parent.checkpoint.ids else GAP_TOLERANCE
+    is_verified = is_accepted and model.gap_bound is not None and model.gap_bound <= tolerance
     _require(model.converged == is_verified, "P5: the model is converged without a bound at an accepted point")
     is_released = record.outcome is not None and record.outcome.state is not RetrainState.FAILED
     _require(

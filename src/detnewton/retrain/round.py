@@ -12,19 +12,35 @@ from detnewton.retrain.messages import Columns
 from detnewton.retrain.records import Parent
 from detnewton.scheduler.scheduler import Scheduler
 
+_MIN_BYTES_PER_ID = 4
+"""Of a file, for each distinct id in it."""
+
 
 class Round:
     def __init__(
-        self, parent: Parent, layout_id: str, is_included: np.ndarray, epoch: int, reopen_count: int, is_renewal: bool
+        self,
+        parent: Parent,
+        layout_id: str,
+        is_included: np.ndarray,
+        epoch: int,
+        reopen_count: int,
+        is_renewal: bool,
+        byte_count: float,
+        thread_count: int,
     ) -> None:
+        """`byte_count` is that of the window's files."""
         self.parent = parent
         self.reopen_count = reopen_count
         self.draft = replace(parent.checkpoint, split_table=b"", included_splits=[], layout_id=layout_id)
         """The parent's checkpoint, with this round's splits."""
         self._set_included(is_included)
-        self.state, task, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
+        self.optimizer, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
+        self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
+        if (ids := parent.checkpoint.ids) and not request.id_count:
+            request = replace(request, id_count=int(min(ids.max_ids, byte_count / _MIN_BYTES_PER_ID)))
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
-        self.collector = Collector(replace(request, columns=encode_value(columns)), task, len(is_included))
+        request = replace(request, columns=encode_value(columns))
+        self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 
     def change_splits(self, is_included: np.ndarray) -> bool:
         """Adopt `is_included` if the request and its parts remain valid, and return whether they do."""

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.retrain import commit
+from detnewton.retrain import optimizers
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.messages import RejectionReason
@@ -113,8 +113,8 @@ def round_model_to_float32():
 
 
 def _alter_updates(alter_update):
-    apply_round = commit.apply_round
-    commit.apply_round = lambda *arguments: alter_update(apply_round(*arguments))
+    apply_round = optimizers.apply_round
+    optimizers.apply_round = lambda *arguments: alter_update(apply_round(*arguments))
 
 
 def _round_to_float32(values):

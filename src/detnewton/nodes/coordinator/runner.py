@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.concurrency.tasks import (
     run_in_background,
     run_in_daemon_thread,
@@ -167,10 +168,12 @@ class RetrainRunner:
                 times = {item.snapshot: files.listing.logical_times[item.snapshot] for item in window.catalogs[1:]}
                 if causes := find_rate_conflicts(term.state, request, times):
                     raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
-            table_digests = []
+            table_digests, vector_digests = [], []
             with suppress(DetnewtonError, msgspec.DecodeError):
-                table_digests = decode_stored(resume.checkpoint or b"", Checkpoint).table_digests
-            initial_model = request.initial_model
+                checkpoint = decode_stored(resume.checkpoint or b"", Checkpoint)
+                table_digests, vector_digests = checkpoint.table_digests, checkpoint.list_vector_digests()
+            resume = replace(resume, published_model=await term.log.coefficients.load_ids(resume.published_model))
+            initial_model = await term.log.coefficients.load_ids(request.initial_model)
             if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
                 initial_model = None if request.settings.warm_start else resume.published_model
             context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
@@ -185,6 +188,8 @@ class RetrainRunner:
                 review_context=context,
                 initial_model=initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
+                vectors=await term.log.read_blobs(vector_digests) or {},
+                thread_count=count_cores(),
                 **msgspec.structs.asdict(resume),
             )
             await run_until_first_exit(
@@ -301,7 +306,7 @@ class RetrainRunner:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
         elif not self.is_renewing:
             await self._driver.refresh_progress()
-        commit = await run_in_daemon_thread(draft.encode_record)
+        commit = await run_in_daemon_thread(draft.encode_record, self._term.config.history.max_vector_bytes > 0)
         if self.is_renewing:
             await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
         else:

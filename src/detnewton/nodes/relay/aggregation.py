@@ -1,4 +1,4 @@
-"""Batches the contributions of one round and sums their Hessians. No I/O; time is an argument."""
+"""Batches the contributions of one round and sums their Hessians or id sums. No I/O; time is an argument."""
 
 import math
 from collections import defaultdict
@@ -7,6 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.formats.codec import decode_value, encode_value
+from detnewton.id_optimizer.sums import IdSums, add_id_sums
+from detnewton.id_optimizer.task import IdTask
 from detnewton.nodes.transport.frames import compute_contribution_limit
 from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
 from detnewton.retrain.messages import Part, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
@@ -20,6 +22,8 @@ _BATCH_DELAY_SECONDS = 0.005
 # cost a bounded share of it. See journal/relay-batching.md.
 _QUIET_SHARE, _MIN_QUIET_SECONDS, _MAX_QUIET_SECONDS = 0.1, 0.1, 0.25
 _DELAY_SHARE, _MIN_DELAY_SECONDS = 0.3, 0.4
+_QUIET_TRANSFER_SHARE, _DELAY_TRANSFER_SHARE = 0.2, 0.4
+"""Of `RoundRequest.transfer_seconds`. The id sums of a few workers are nearly as long as those of the whole site."""
 _RESUBMISSION_DELAY_SECONDS = 0.01
 """Time for the other rejections of the same sum to arrive."""
 _MAX_HESSIAN_MAGNITUDE = 1e140
@@ -31,9 +35,10 @@ class WorkerAnswer(NamedTuple):
     hessian: np.ndarray | None
     site: str
     part: Part
+    id_sums: IdSums | None = None
 
 
-def combine_answers(tag: RoundTag, answers: list[WorkerAnswer]) -> Submission:
+def combine_answers(tag: RoundTag, answers: list[WorkerAnswer], thread_count: int = 1) -> Submission:
     """Return one submission for `answers`. Hessians are added in float64, in the order of the workers' names."""
     answers = sorted(answers, key=lambda answer: answer.contribution.worker)
     hessians = [answer.hessian for answer in answers if answer.hessian is not None]
@@ -42,18 +47,24 @@ def combine_answers(tag: RoundTag, answers: list[WorkerAnswer]) -> Submission:
         total = np.zeros(len(hessians[0]))
         for hessian in hessians:
             total += hessian
+    id_sums = [answer.id_sums for answer in answers if answer.id_sums]
     return Submission(
-        tag=tag, contributions=[a.contribution for a in answers], parts=[a.part for a in answers], hessian=total
+        tag=tag,
+        contributions=[a.contribution for a in answers],
+        parts=[a.part for a in answers],
+        hessian=total,
+        id_sums=add_id_sums(id_sums, thread_count) if id_sums else None,
     )
 
 
 class _Batch:
     """The answers that will form one submission, and the workers whose answers could still join them."""
 
-    def __init__(self, *, is_sum: bool, start_time: float) -> None:
+    def __init__(self, *, is_sum: bool, start_time: float, transfer_seconds: float = 0.0) -> None:
         self.answers: list[WorkerAnswer] = []
         self.awaited_workers: set[str] = set()
         self._is_sum = is_sum
+        self._transfer_seconds = transfer_seconds
         self._start_time = self._earliest_flush_time = start_time
         self._quiet_deadline = self._delay_deadline = math.inf
         self._byte_count = 0
@@ -67,6 +78,8 @@ class _Batch:
             elapsed_seconds = now - self._start_time
             quiet_seconds = min(max(_QUIET_SHARE * elapsed_seconds, _MIN_QUIET_SECONDS), _MAX_QUIET_SECONDS)
             delay_seconds = max(_DELAY_SHARE * elapsed_seconds, _MIN_DELAY_SECONDS)
+        quiet_seconds += _QUIET_TRANSFER_SHARE * self._transfer_seconds
+        delay_seconds += _DELAY_TRANSFER_SHARE * self._transfer_seconds
         self._quiet_deadline = now + quiet_seconds
         self._delay_deadline = min(self._delay_deadline, now + delay_seconds)
 
@@ -97,17 +110,22 @@ class RoundAggregator:
     def __init__(self, request: RoundRequest, now: float) -> None:
         self.tag = request.tag
         self._task = decode_value(request.task, RoundTask) if request.task else None
+        self._id_task = decode_value(request.id_task, IdTask) if request.id_task else None
+        transfer_seconds = request.transfer_seconds
         self._dimension = request.dimension
         self._start_time = now
         self._plain_batch = _Batch(is_sum=False, start_time=now)
-        self._sums: dict[str, _Batch] = defaultdict(lambda: _Batch(is_sum=True, start_time=now))
+        self._sums: dict[str, _Batch] = defaultdict(
+            lambda: _Batch(is_sum=True, start_time=now, transfer_seconds=transfer_seconds)
+        )
         self._single_answers: list[WorkerAnswer] = []
         self._answered_workers: set[str] = set()
         self._summed_answers: dict[tuple[str, int | None], WorkerAnswer] = {}
 
     def set_awaited(self, worker: str, site: str, is_awaited: bool) -> None:
         """Let batches wait for `worker`, until it has answered."""
-        batch = self._sums[site] if self._task and self._task.expects_hessian(worker) else self._plain_batch
+        is_summed = self._id_task or (self._task and self._task.expects_hessian(worker))
+        batch = self._sums[site] if is_summed else self._plain_batch
         if is_awaited and worker not in self._answered_workers:
             batch.awaited_workers.add(worker)
         else:
@@ -118,7 +136,7 @@ class RoundAggregator:
         if reason := self._validate_answer(answer):
             return reason
         contribution, worker = answer.contribution, answer.contribution.worker
-        if answer.hessian is None and not answer.part.profiles:
+        if answer.hessian is None and not (answer.part.profiles or answer.id_sums):
             self._plain_batch.add_answer(answer, now)
         elif worker in self._sums[answer.site].awaited_workers and not contribution.is_supplement:
             self._summed_answers[worker, contribution.part_number] = answer
@@ -153,6 +171,8 @@ class RoundAggregator:
     def _validate_answer(self, answer: WorkerAnswer) -> RejectionReason | None:
         if _count_bytes(answer.contribution) > compute_contribution_limit(self._dimension):
             return RejectionReason.OVERSIZED
+        if answer.id_sums and not (self._id_task and answer.id_sums.is_well_formed(self._id_task)):
+            return RejectionReason.MALFORMED
         if answer.hessian is None:
             return None
         if len(answer.hessian) != count_hessian_values(self._dimension):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
@@ -95,13 +96,15 @@ class Relay:
             self.hub.close_connections()
 
     async def run(self) -> None:
-        """Form and send Hessian sums, one at a time."""
+        """Form and send sums, one at a time."""
         while True:
-            aggregator, answers = await self._due_sums.get()
+            await self._send_sum(*await self._due_sums.get())
+
+    async def _send_sum(self, aggregator: RoundAggregator, answers: list[WorkerAnswer]) -> None:
+        if aggregator is self._aggregator:
+            submission = await run_in_daemon_thread(combine_answers, aggregator.tag, answers, count_cores())
             if aggregator is self._aggregator:
-                submission = await run_in_daemon_thread(combine_answers, aggregator.tag, answers)
-                if aggregator is self._aggregator:
-                    self.uplink.send_message(submission)
+                self.uplink.send_message(submission)
 
     # Events from the replicas.
 
@@ -183,12 +186,13 @@ class Relay:
         if self._aggregator is None or submission.tag != self._aggregator.tag:
             if self.uplink.active_link is not None:  # The leader names the reason and counts it.
                 self._send_reports()
-                data = encode_value(msgspec.structs.replace(submission, hessian=None))
+                data = encode_value(msgspec.structs.replace(submission, hessian=None, id_sums=None))
                 self.uplink.active_link.channel.send(data, (Submission, worker))
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
-            answer = WorkerAnswer(contribution, submission.hessian, self._workers[worker].site, submission.parts[0])
+            site = self._workers[worker].site
+            answer = WorkerAnswer(contribution, submission.hessian, site, submission.parts[0], submission.id_sums)
             reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:
@@ -224,7 +228,7 @@ class Relay:
         self._send_reports()
         if (aggregator := self._aggregator) is not None:
             for answers in aggregator.take_due_groups(time.monotonic()):
-                if len(answers) > 1 and answers[0].hessian is not None:
+                if len(answers) > 1 and (answers[0].hessian is not None or answers[0].id_sums):
                     self._due_sums.put_nowait((aggregator, answers))
                 else:
                     self.uplink.send_message(combine_answers(aggregator.tag, answers))

@@ -236,7 +236,7 @@ class Hub:
             elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
         self._request, self._request_needs_reference = encode_value(request.strip_vectors()), is_needed
-        if request.id_count is not None:
+        if request.id_task:
             self._id_sum_limit = MAX_ID_SUM_BYTES
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.get_subscribers():
@@ -524,9 +524,9 @@ class Hub:
         return rejections
 
     def _handle_authorized_part(self, connection: Connection, submission: Submission) -> Iterable[Rejection]:
-        """Pass on the authorized contributions, unless a Hessian sum ties them to the others."""
+        """Pass on the authorized contributions, unless a sum ties them to the others."""
         authorized = [item for item in submission.contributions if item.worker in connection.authorized_workers]
-        if submission.hessian is None:
+        if not submission.is_atomic:
             pairs = zip(submission.contributions, submission.parts, strict=True)
             parts = [part for item, part in pairs if item.worker in connection.authorized_workers]
             submission = msgspec.structs.replace(submission, contributions=authorized, parts=parts)

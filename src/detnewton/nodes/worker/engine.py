@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from detnewton.formats.splits import Split, SplitSummary
+from detnewton.id_optimizer.sums import IdSums
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
 from detnewton.retrain.messages import RoundRequest
@@ -34,6 +35,7 @@ class PartResult(NamedTuple):
     contribution: Contribution
     hessian: np.ndarray | None = None
     profiles: Mapping[int, SplitProfile] = {}
+    id_sums: IdSums | None = None
 
 
 class Engine(Protocol):

@@ -5,7 +5,7 @@ import logging
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache
 
@@ -17,6 +17,8 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.id_optimizer.task import IdTask
+from detnewton.id_optimizer.worker_step import IdWorkerStep
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerification
@@ -63,6 +65,8 @@ class SplitHost:
         self._hessians: _HessianCache = (
             previous._hessians if previous and is_same_retrain else _HessianCache(self._create_step())
         )
+        self._idle_id_steps: list[IdWorkerStep] = []
+        """At most one, for its caches. A part takes it while it runs."""
 
     @property
     def has_failures(self) -> bool:
@@ -209,6 +213,8 @@ class SplitHost:
 
         cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
         try:
+            if request.id_task:
+                return self._evaluate_ids(scan, request, row_count, chunks, is_supplement=source is None)
             task = decode_value(request.task, RoundTask)
             if source is None:
                 result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
@@ -224,6 +230,18 @@ class SplitHost:
             return PartResult(scan.indices, *result)
         finally:
             self._pipeline.stop_scan(scan)
+
+    def _evaluate_ids(
+        self, scan: Scan, request: RoundRequest, row_count: int, chunks: Iterable[WeightedRows], is_supplement: bool
+    ) -> PartResult:
+        try:
+            step = self._idle_id_steps.pop()
+        except IndexError:
+            step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
+        task = decode_value(request.id_task, IdTask)
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement)
+        self._idle_id_steps = [step]
+        return PartResult(scan.indices, contribution, id_sums=id_sums)
 
 
 _HessianSource = tuple[int, dict[int, Split], bytes]

@@ -204,11 +204,17 @@ class Session:
         assert self._request is not None
         contribution = replace(result.contribution, part_number=number)
         submission = Submission(
-            tag=self._request.tag, contributions=[contribution], parts=[part], hessian=result.hessian
+            tag=self._request.tag,
+            contributions=[contribution],
+            parts=[part],
+            hessian=result.hessian,
+            id_sums=result.id_sums,
         )
         byte_count = sum(array.nbytes for array in (*contribution.get_arrays(), result.hessian) if array is not None)
         byte_count += len(encode_value(part.profiles)) if part.profiles else 0
+        byte_count += result.id_sums.count_bytes() if result.id_sums else 0
         timeout = _REPEAT_FACTOR * self.assignment.report_seconds + byte_count / _MIN_BYTES_PER_SECOND
+        timeout += self._request.transfer_seconds
         self._sent[number] = _SentPart(submission, {a for a in attempts if a[0] in splits}, timeout, now + timeout)
         self._stalled -= self._sent[number].attempts
         self._report_time = now

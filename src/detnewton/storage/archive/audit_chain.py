@@ -21,6 +21,10 @@ def check_entry(entry: Entry, parent: Entry | None, read_entry: Callable[[int], 
     except msgspec.DecodeError as error:
         raise AuditError(f"version {entry.version}: the model or the summary is malformed: {error}") from error
     check_equal(entry.version, "the model's version", model.version, entry.version)
+    if not entry.is_placeholder:
+        check_equal(entry.version, "is_checkpoint", entry.is_checkpoint, bool(model.id_fields and not model.ids))
+        expected_digest = model.ids.sha256 if model.ids else None
+        check_equal(entry.version, "the coefficient file", entry.coefficient_digest, expected_digest)
     if entry.source_version is None and summary is not None and entry.record_digest is not None:
         _check_summary(entry.version, summary)
         check_equal(entry.version, "is_renewal", entry.is_renewal, summary.kind is RoundKind.RENEWAL)

@@ -19,16 +19,17 @@ from detnewton.retrain.replay import VerifiedRound, verify_record
 from detnewton.storage.archive.audit_chain import check_equal
 from detnewton.storage.archive.entry import Entry, ModelState
 from detnewton.storage.archive.index import IndexState, VersionIndex
-from detnewton.storage.archive.offline import read_blob
+from detnewton.storage.archive.offline import find_blob, read_blob
 
 _MAX_SERIAL_SECONDS = 1.5
 """About the time that a pool of processes takes to start."""
 _MAX_PROCESS_COUNT = 16
+_MAX_VECTOR_BYTES = 2 << 30
 
 _ReadBlob = Callable[[str], bytes]
 _Verified = VerifiedRound | v1_replay.VerifiedRound
-_VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] = {
-    1: v1_replay.verify_record,
+_VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob, bool], _Verified]] = {
+    1: lambda digest, read_blob, _has_vectors: v1_replay.verify_record(digest, read_blob),
     2: verify_record,
     3: verify_record,
     4: verify_record,
@@ -37,19 +38,29 @@ _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] =
 
 
 def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
-    """Replay `versions` and return how many had a record on disk. `indexes[0]` holds the entries of them all."""
+    """Replay `versions` and return how many had all their blobs. `indexes[0]` holds the entries of them all."""
     replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
     replayed_count = 0
+    max_process_count = _limit_process_count(indexes, versions)
     started_at = time.monotonic()
     for finished_count, version in enumerate(versions, start=1):
         replayed_count += replay(version)
         remaining_count = len(versions) - finished_count
-        process_count = min(remaining_count, count_cores(), _MAX_PROCESS_COUNT)
+        process_count = min(remaining_count, count_cores(), max_process_count)
         remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
         if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
             with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
                 return replayed_count + sum(executor.map(replay, versions[finished_count:]))
     return replayed_count
+
+
+def _limit_process_count(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
+    """Each process holds the vectors of one id round."""
+    byte_counts = (
+        sum(max(index.blobs.get_size(digest) for index in indexes) for digest in entry.vector_digests)
+        for entry in (indexes[0].read_entry(version).entry for version in versions)
+    )
+    return min(_MAX_PROCESS_COUNT, _MAX_VECTOR_BYTES // max([1, *byte_counts]))
 
 
 def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
@@ -58,6 +69,11 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
     blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
     if entry.record_digest is None or None in blobs.values():
         return False
+    if has_vectors := bool(entry.vector_digests) and all(
+        any(index.blobs.has_blob(digest) for index in indexes) for digest in entry.vector_digests
+    ):
+        blobs |= {digest: find_blob(indexes, digest) for digest in entry.vector_digests}
+        has_vectors = None not in blobs.values()
 
     def get_dependency(digest: str) -> bytes:
         if (data := blobs.get(digest)) is None:
@@ -66,21 +82,21 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
 
     try:
         with threadpool_limits(1):
-            verified = _verify_record(entry.record_digest, get_dependency)
+            verified = _verify_record(entry.record_digest, get_dependency, has_vectors)
     except AuditError as error:
         raise AuditError(f"version {version}: {error}") from error
     _compare_with_entry(verified, entry, indexes[0])
-    return True
+    return has_vectors or not (entry.is_checkpoint or entry.coefficient_digest)
 
 
-def _verify_record(digest: str, get_dependency: _ReadBlob) -> _Verified:
+def _verify_record(digest: str, get_dependency: _ReadBlob, has_vectors: bool) -> _Verified:
     try:
         format_version = read_format_version(get_dependency(digest))
     except msgspec.DecodeError as error:
         raise AuditError(f"record {digest} is malformed: {error}") from error
     if format_version not in _VERIFIERS_BY_FORMAT_VERSION:
         raise AuditError(f"record {digest} has format_version {format_version}, which this release cannot read")
-    return _VERIFIERS_BY_FORMAT_VERSION[format_version](digest, get_dependency)
+    return _VERIFIERS_BY_FORMAT_VERSION[format_version](digest, get_dependency, has_vectors)
 
 
 def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:

@@ -1,18 +1,25 @@
 """The coefficient files of id models: blobs that readers download, and that stay until an operator prunes them."""
 
 import asyncio
+import logging
 import os
 import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from detnewton.concurrency.tasks import start_task
+from detnewton.model import Model
 from detnewton.storage.archive.appender import Appender
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.entry import build_pruning_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.follower import Follower
 from detnewton.storage.consensus.store import Condition
+
+logger = logging.getLogger(__name__)
 
 
 class CoefficientFiles:
@@ -43,6 +50,16 @@ class CoefficientFiles:
             self._verifications[digest] = start_task(self._verify_or_repair(digest))
         await asyncio.shield(self._verifications[digest])
         return path
+
+    async def load_ids(self, model: Model | None) -> Model | None:
+        """Return a copy of `model` with the content of its file, or without `ids` if no replica has that."""
+        if model is None or not model.ids:
+            return model
+        if (content := await self._archive.read_blob(model.ids.sha256)) is None:
+            logger.warning("no replica has the coefficient file %s", model.ids.sha256)
+            return replace(model, ids=UNSET)
+        await asyncio.to_thread((ids := replace(model.ids)).attach_content, content)
+        return replace(model, ids=ids)
 
     async def prune_files(self, before: int, fence: Condition) -> tuple[int, int]:
         """Remove the files that no version from `before` on has, or has in a channel. Return their count and bytes.
