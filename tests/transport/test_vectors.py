@@ -12,7 +12,7 @@ VECTORS = [np.random.default_rng(seed).bytes(VECTOR_BYTES) for seed in range(3)]
 
 def build_id_request(round_number, indices, epoch=1):
     vectors = {compute_digest(VECTORS[index]): VECTORS[index] for index in indices}
-    return replace(build_request(round_number, epoch=epoch), id_count=VECTOR_BYTES // 4, vectors=vectors)
+    return replace(build_request(round_number, epoch=epoch), vectors=vectors)
 
 
 async def deliver_request(replica, workers, request):

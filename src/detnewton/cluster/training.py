@@ -69,6 +69,8 @@ class LocalTrainer:
         cluster, client = self.cluster, self.cluster.client
         if self.snapshot_pattern is not None:
             fields["snapshot_pattern"] = self.snapshot_pattern
+        if isinstance(model := fields.get("initial_model"), Model):
+            _provide_coefficients(cluster, model)
 
         def submit_retrain() -> str:
             retrain_id = client.submit_retrain(self.snapshot, allow_older=True, allow_label_change=True, **fields)
@@ -115,6 +117,17 @@ def open_trainer(
             from detnewton.data.encoding_advice import extend_advice
 
             raise extend_advice(error, str(location), settings) from None
+
+
+def _provide_coefficients(cluster: LocalCluster, model: Model) -> None:
+    """A request only names the file of its `initial_model`. The replicas delete this copy once a round is saved."""
+    if model.ids and model.ids.has_content:
+        from detnewton.storage.archive.index import VersionIndex
+
+        for coordinator in cluster.config.coordinators:
+            blobs = VersionIndex(Path(coordinator.data_directory)).blobs
+            if not blobs.has_blob(model.ids.sha256):
+                blobs.write_blobs({model.ids.sha256: [model.ids.get_table().content]})
 
 
 def _start_nodes(cluster: LocalCluster, location: str, snapshot_pattern: str | None) -> tuple[str, list[str]]:

@@ -149,6 +149,7 @@ class RetrainMachine:
         self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
+        self._sent_digests: set[str] = set()
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
@@ -425,8 +426,10 @@ class RetrainMachine:
             reopen_count,
             is_renewal,
             float(supervisor.table.byte_counts.sum()),
+            self._sent_digests,
             self._start.thread_count,
         )
+        self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()

@@ -20,9 +20,6 @@ from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, FingerprintReport, Inventory, WorkerProgress
 
-_IDS_PER_SECOND = 2_000_000
-"""A float32 for each id, each way, at 128 Mbit/s."""
-
 
 class WorkerIdentity(msgspec.Struct, frozen=True):
     """What a worker's credential proves."""
@@ -99,15 +96,10 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Encoded `Columns`. Records omit them."""
     id_task: bytes = b""
     """For an id model: an encoded `IdTask`, whose dense part is `task`."""
-    id_count: int = 0
-    """The size of the vocabulary. In the round that counts the ids it is an estimate, and 0 in the record."""
+    transfer_seconds: float = 0.0
+    """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
-
-    @property
-    def transfer_seconds(self) -> float:
-        """What timeouts allow for the long vectors of this request and of its answers."""
-        return self.id_count / _IDS_PER_SECOND
 
     def strip_vectors(self) -> "RoundRequest":
         """Keep only their digests. The transport sends each vector by itself, once."""

@@ -1,6 +1,7 @@
 """One request of a round, from the splits that it includes to the inputs that are fixed when it closes."""
 
 from collections import defaultdict
+from collections.abc import Set
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,8 +13,8 @@ from detnewton.retrain.messages import Columns
 from detnewton.retrain.records import Parent
 from detnewton.scheduler.scheduler import Scheduler
 
-_MIN_BYTES_PER_ID = 4
-"""Of a file, for each distinct id in it."""
+_MIN_BYTES_PER_SECOND = 25e6
+"""At which long vectors are expected to pass between the leader and a site's workers. A slower link causes backups."""
 
 
 class Round:
@@ -25,10 +26,11 @@ class Round:
         epoch: int,
         reopen_count: int,
         is_renewal: bool,
-        byte_count: float,
+        file_bytes: float,
+        sent_digests: Set[str],
         thread_count: int,
     ) -> None:
-        """`byte_count` is that of the window's files."""
+        """`file_bytes` is the window's size, and `sent_digests` are the vectors of the previous request."""
         self.parent = parent
         self.reopen_count = reopen_count
         self.draft = replace(parent.checkpoint, split_table=b"", included_splits=[], layout_id=layout_id)
@@ -36,10 +38,10 @@ class Round:
         self._set_included(is_included)
         self.optimizer, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
         self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
-        if (ids := parent.checkpoint.ids) and not request.id_count:
-            request = replace(request, id_count=int(min(ids.max_ids, byte_count / _MIN_BYTES_PER_ID)))
+        new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
+        transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
-        request = replace(request, columns=encode_value(columns))
+        request = replace(request, columns=encode_value(columns), transfer_seconds=transfer_seconds)
         self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 
     def change_splits(self, is_included: np.ndarray) -> bool:
