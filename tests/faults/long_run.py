@@ -22,6 +22,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
     parser.add_argument("--workers", nargs="+", choices=["shards", "pool"], default=["shards", "pool"])
+    parser.add_argument("--ids", action="store_true", help="train id models")
     parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count and kind of workers")
     parser.add_argument("--only", type=int, nargs="+", metavar="INDEX", help="run only these of the clusters")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters that run at a time")
@@ -29,14 +30,16 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count):
+def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
     episodes = prolong_faults(add_backups(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
 
     async def run_episodes(trial):
-        if part_index % 2:
+        if has_ids:
+            trial.use_ids()
+        elif part_index % 2:
             # Like shards give more determinantal rounds and renewals.
             trial.cluster.snapshots.write_contents(region_count=1)
         await trial.run_episodes(episodes)
@@ -74,7 +77,7 @@ def main():
         indices = arguments.only or range(arguments.clusters)
         for index, replica_count, workers in itertools.product(indices, arguments.replicas, arguments.workers):
             directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
-            options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters)
+            options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters, arguments.ids)
             directories[executor.submit(run_cluster, directory, *options)] = directory
         for future in as_completed(directories):
             results.append(future.result())

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from tests.faults.harness.decoding import decode_plain
@@ -19,6 +20,8 @@ class StoredRound:
     result_reference: dict | None
     splits: list[tuple[int, list | None]]
     """By index: the age, and [[0, shard, path, byte_count, ...], part, part_count, packed_files] or None."""
+    read_bytes: Callable[[str], bytes] | None = None
+    """Returns a blob by its digest."""
 
 
 class Archive:
@@ -45,18 +48,18 @@ class Archive:
         record = self._read_blob(record_digest)
         parent, result = (self._read_blob(record[key]) for key in ("parent_checkpoint_digest", "checkpoint_digest"))
         references = [self._read_blob(item["optimizer"]["reference_digest"]) for item in (parent, result)]
-        tables = [decode_plain(zlib.decompress(self._read_bytes(digest))) for digest in result["table_digests"]]
+        tables = [decode_plain(zlib.decompress(self.read_bytes(digest))) for digest in result["table_digests"]]
         splits = [(age, item[1]) for age, table in enumerate(tables) for item in table["splits"]]
-        return StoredRound(record, parent, references[0], result, references[1], splits)
+        return StoredRound(record, parent, references[0], result, references[1], splits, self.read_bytes)
 
     def read_rounds(self):
         digests = (entries[0]["record_digest"] for entries in self.read_entries().values())
         return [self.read_round(digest) for digest in digests if digest]
 
     def _read_blob(self, digest):
-        return None if digest is None else decode_plain(self._read_bytes(digest))
+        return None if digest is None else decode_plain(self.read_bytes(digest))
 
-    def _read_bytes(self, digest):
+    def read_bytes(self, digest):
         if not (copies := self.find_copies(digest)):
             raise LookupError(f"no replica has the blob {digest}")
         return copies[0]

@@ -1,6 +1,7 @@
 """Holds a recorded history and the replicas' files against the five promises. It uses none of the product's code."""
 
 import bisect
+import contextlib
 import itertools
 import json
 import math
@@ -11,6 +12,8 @@ import xxhash
 
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.history import BACKUP_ROLE, Kind
+from tests.faults.harness.id_checks import ID_GAP_TOLERANCE, compute_id_gap, is_accepted_point, is_sum_of_parts
+from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
 from tests.faults.harness.training_data import compute_gap, find_window
 
@@ -50,8 +53,10 @@ def check_history(cluster, final_models, findings):
     previous, attempts = None, {}
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
-        if entry["models"]["default"]["published_version"] == version:
-            _check_optimum(entry["model"], window, findings)
+        copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
+        findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
+        if copies and entry["models"]["default"]["published_version"] == version:
+            _check_optimum(entry["model"], copies[0], window, findings)
         if entry["record_digest"] is None:
             continue
         try:
@@ -62,12 +67,18 @@ def check_history(cluster, final_models, findings):
         _check_sequence(entries, stored, previous, findings)
         _check_admission(stored, history, findings)
         _check_hessians(stored.record, cluster.workers, history, findings)
+        _check_id_sums(stored, history, findings)
         _check_coverage(stored, window, findings)
         _check_step(stored, entry["model"], findings)
         previous, attempts[version] = stored, stored.parent["attempt"]
     check_fencing(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
+
+
+def _is_checkpoint(entry):
+    """Return whether it is a round of an id model other than the last."""
+    return "id_fields" in (entry["model"].get("encoding") or {}) and entry["record_digest"] and not entry["outcome"]
 
 
 def _check_durability(history, final_models, entries, findings):
@@ -77,6 +88,9 @@ def _check_durability(history, final_models, entries, findings):
     for version in range(1, history.highest_version + 1):
         findings.counts["versions"] += 1
         bodies = history.bodies.get(version, set()) | {models[version] for models in final_models.values()}
+        if version in entries and _is_checkpoint(entries[version][0]):
+            findings.require(bodies <= {None}, "P4", f"the checkpoint {version} was served")
+            continue
         if version not in entries or None in bodies:
             findings.require(False, "P2", f"version {version} was saved, and is lost")
             continue
@@ -93,6 +107,7 @@ def _check_read_order(history, entries, findings):
         if entry["models"]["default"]["published_version"] == version
     }
     renewals = {version for version, (entry, *_) in entries.items() if entry["is_renewal"]}
+    checkpoints = {version for version, (entry, *_) in entries.items() if _is_checkpoint(entry)}
     found = sorted((item for item in history.operations if item.is_found), key=lambda item: item.end_time)
     end_times = [item.end_time for item in found]
     highest = [0, *itertools.accumulate((item.version for item in found), max)]
@@ -105,8 +120,10 @@ def _check_read_order(history, entries, findings):
             findings.require(item.version not in renewals, "P4", f"{item} names a renewal")
         if item.kind is Kind.PUBLISHED:
             floor = entries[floor][0]["models"]["default"]["published_version"] if floor in entries else 0
-        while item.kind is Kind.LATEST and floor in renewals:
+        while item.kind is Kind.LATEST and (floor in renewals or floor in checkpoints):
             floor -= 1
+        if item.kind is Kind.VERSION and item.version + 1 in checkpoints:
+            continue
         if item.kind in (Kind.LATEST, Kind.PUBLISHED) or not item.is_found:
             findings.require(item.version >= floor, "P4", f"{item} started after version {floor} was known")
 
@@ -262,6 +279,15 @@ def _check_hessians(record, workers, history, findings):
         findings.require(is_sum, "P1", f"the Hessian of {site} in {label} is not the sum of those that were sent")
 
 
+def _check_id_sums(stored, history, findings):
+    if "id_step" in (record := stored.record):
+        tag, contributions = tuple(record["request"]["tag"]), (item for _, _, item in record["inputs"]["responses"])
+        choices = [[sent["id_sums"] for sent in _find_submissions(history, tag, item)] for item in contributions]
+        message = f"the id sums of version {record['summary']['version']} are not the sum of those that were sent"
+        with contextlib.suppress(LookupError):  # `_check_step` reports a lost blob.
+            findings.require(is_sum_of_parts(stored, choices), "P1", message)
+
+
 def _is_sum(total, terms):
     return math.dist(total, list(map(math.fsum, zip(*terms, strict=True)))) <= 1e-13 * math.hypot(*total)
 
@@ -290,7 +316,8 @@ def _check_step(stored, served_model, findings):
     findings.counts[f"{stored.record['summary']['kind']} rounds"] += 1
     findings.require(stored.record["model"] == served_model, "P5", f"version {version} is not its record's model")
     try:
-        errors = compute_errors(stored)
+        errors = compute_id_errors(stored) if "id_step" in stored.record else compute_errors(stored)
+        assert "ids" not in served_model or is_accepted_point(stored, served_model), "it is not the accepted point"
     except (AssertionError, LookupError, StopIteration) as error:
         findings.require(False, "P5", f"version {version} cannot be recomputed: {error!r}")
         return
@@ -299,7 +326,7 @@ def _check_step(stored, served_model, findings):
         findings.largest_step_error = max(findings.largest_step_error, error)
 
 
-def _check_optimum(model, window, findings):
+def _check_optimum(model, coefficient_content, window, findings):
     label, declared = (
         f"version {model['version']}",
         [file for file in window.files if file.name not in model["missing_shards"]],
@@ -312,6 +339,9 @@ def _check_optimum(model, window, findings):
     findings.require(is_declared, "P3", f"{label} declares coverage {model['coverage']}, and has {coverage}")
     row_count = sum(counts.sum() for counts in row_counts.values())
     findings.require(model["row_count"] == row_count, "P3", f"{label} misstates its {row_count} rows")
-    gap = compute_gap(declared, model)
-    findings.require(model["converged"] and gap <= GAP_TOLERANCE, "optimum", f"{label} has the gap {gap:.3g}")
+    if coefficient_content is None:
+        gap, tolerance = compute_gap(declared, model), GAP_TOLERANCE
+    else:
+        gap, tolerance = compute_id_gap(declared, model, coefficient_content), ID_GAP_TOLERANCE
+    findings.require(model["converged"] and gap <= tolerance, "optimum", f"{label} has the gap {gap:.3g}")
     findings.largest_gap = max(findings.largest_gap, gap)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import random
 import time
@@ -63,6 +64,8 @@ class Clients:
             if (kind is Kind.VERSION and version != selector) or version <= (after or 0):
                 self._history.unexpected_responses.append(f"{replica}: GET {path} returned version {version}")
             self._history.record_operation(Operation(kind, replica, start_time, time.monotonic(), version, True), body)
+            if ids := json.loads(body).get("ids"):
+                await self._download_coefficients(replica, ids["sha256"])
         elif status in (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_FOUND):
             bound = selector - 1 if kind is Kind.VERSION else after or 0
             self._history.record_operation(Operation(kind, replica, start_time, time.monotonic(), bound, False))
@@ -134,6 +137,15 @@ class Clients:
             return leaders[0] if len(leaders) == 1 else None
 
         return await wait_until(read_leader, "exactly one replica leads", _READ_INTERVAL_SECONDS)
+
+    async def _download_coefficients(self, replica, digest):
+        """A model that one replica has served has its file on the next one too."""
+        replicas = self._cluster.replicas
+        other = replicas[(replicas.index(replica) + 1) % len(replicas)]
+        status, content = await self.send_request(other, f"/v1/coefficients/{digest}")
+        self._history.download_count += status == HTTPStatus.OK
+        if status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND) and hashlib.sha256(content).hexdigest() != digest:
+            self._history.unexpected_responses.append(f"{other}: the coefficient file {digest} is {content[:200]!r}")
 
     def _choose_replica(self):
         """Choose at random, but avoid a replica whose last request failed, so that retrains go on during a fault."""

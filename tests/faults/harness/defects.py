@@ -112,6 +112,22 @@ def round_model_to_float32():
     _alter_updates(lambda update: replace(update, coefficients=_round_to_float32(update.coefficients)))
 
 
+def lengthen_id_step():
+    """The step is longer than the recorded decision says, by a relative 1e-7."""
+    move_point = IdStep._move_point
+    IdStep._move_point = lambda self, origin, step, decision: move_point(
+        self, origin, step, replace(decision, length=decision.length * (1 + 1e-7))
+    )
+
+
+def count_id_sums_twice():
+    """The leader adds the first part's id sums again, in the round that counts the keys."""
+    add_id_sums = collector.add_id_sums
+    collector.add_id_sums = lambda parts, *arguments: add_id_sums(
+        parts + parts[:1] * bool(parts[0].key_counts), *arguments
+    )
+
+
 def _alter_updates(alter_update):
     apply_round = optimizers.apply_round
     optimizers.apply_round = lambda *arguments: alter_update(apply_round(*arguments))

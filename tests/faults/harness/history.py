@@ -69,6 +69,8 @@ class History:
     disturbance_counts: Counter = field(default_factory=Counter)
     """How many submissions each message fault affected."""
     highest_version: int = 0
+    download_count: int = 0
+    """Of coefficient files."""
 
     def save_traffic(self, directory, final_models):
         """Write `(self, final_models)`, which `pickle.load` reads from the repository's root."""

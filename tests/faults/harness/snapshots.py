@@ -9,6 +9,8 @@ SHARD_COUNT = 12
 SITE_COUNT = 3
 SHARDS = [f"shard-{index:02}" for index in range(SHARD_COUNT)]
 """They hold 32.2%, 16.1%, 10.7%, 8.1%, ... and 2.7% of the rows."""
+ID_SETTINGS = {"ids": ["ad", "campaign", "page"], "id_l2": 1e-3}
+"""With this penalty few ids have a coarse column, so that every message fits in one frame."""
 _LARGEST_ROW_COUNT = 12_000
 _FEATURE_COUNT = 8
 _DISTINCT_HOUR_COUNT = 6
@@ -32,12 +34,14 @@ class Snapshots:
         for root in self._disks:
             root.mkdir(parents=True)
 
-    def write_contents(self, region_count=SITE_COUNT):
+    def write_contents(self, region_count=SITE_COUNT, has_ids=False):
         """With one region, all shards are samples of one distribution. Call it before the first snapshot."""
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
-                write_columns(path, _build_columns(self._seed, hour, index, index % region_count))
+                columns = _build_columns(self._seed, hour, index, index % region_count)
+                ids = _build_id_columns(self._seed, hour, index, columns["label"]) if has_ids else {}
+                write_columns(path, columns | ids)
 
     def create_snapshot(self, unreadable_shards=()):
         """Return the name of a new snapshot, which follows all earlier ones. Only `root` has `unreadable_shards`."""
@@ -55,6 +59,15 @@ class Snapshots:
         """Return each shard's file. Snapshots of equal content have equal paths."""
         hour = int(snapshot.removeprefix("hour-")) % _DISTINCT_HOUR_COUNT
         return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
+
+
+def _build_id_columns(seed, hour, shard_index, labels):
+    """Ads are nested in campaigns, and each hour and each shard has some of its own."""
+    generator = np.random.default_rng((seed, hour, shard_index, 1))
+    ads = (160 * generator.random(len(labels)) ** (3 - labels)).astype(np.int64) + 3 * hour
+    ads[:4] = 1000 + shard_index
+    pages = (40 * generator.random(len(labels)) ** (2 + labels)).astype(np.int64)
+    return {"ad": ads, "campaign": ads // 8, "page": pages}
 
 
 def _build_columns(seed, hour, shard_index, region_index):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 
 import uvloop
@@ -13,6 +14,7 @@ from tests.faults.harness.clients import Clients
 from tests.faults.harness.cluster import open_cluster
 from tests.faults.harness.history import TRAFFIC_FILE_NAME, History
 from tests.faults.harness.schedule import run_episode
+from tests.faults.harness.snapshots import ID_SETTINGS
 from tests.faults.harness.waiting import LivenessError, wait_until
 from tests.support.commands import run_command
 
@@ -43,6 +45,11 @@ class Trial:
             self._start_task(self.clients.read_continuously(replica))
             for channel in ("latest", "published"):
                 self._start_task(self.clients.follow_channel(replica, channel))
+
+    def use_ids(self):
+        """Train id models. Call it before the first snapshot."""
+        self.cluster.snapshots.write_contents(has_ids=True)
+        self.clients.submit_retrain = partial(self.clients.submit_retrain, **ID_SETTINGS)
 
     def start_retrains(self):
         self._retraining = self._start_task(self.clients.retrain_continuously(lambda: self._is_stopping))

@@ -1,0 +1,38 @@
+"""Id models under the seeded faults, and broken builds for the checker's part on them. `long_run --ids` runs more."""
+
+import itertools
+
+import pytest
+
+from tests.faults.harness import defects
+from tests.faults.harness.schedule import add_backups, draw_episodes
+from tests.faults.harness.trial import run_passing_trial, run_trial
+
+EPISODE_COUNT = 2
+
+
+@pytest.mark.parametrize(("seed", "has_pool"), [(1, False), (4, True)])
+def test_seeded_faults_violate_no_promise(tmp_path, seed, has_pool):
+    async def run_episodes(trial):
+        trial.use_ids()
+        episodes = draw_episodes(seed, 3)
+        await trial.run_episodes(itertools.islice(add_backups(episodes, seed) if has_pool else episodes, EPISODE_COUNT))
+
+    result = run_passing_trial(tmp_path, run_episodes, seed=seed, has_pool=has_pool)
+    assert result.findings.counts["published models"] > EPISODE_COUNT and result.history.download_count
+
+
+def install_both_defects():
+    defects.lengthen_id_step()
+    defects.count_id_sums_twice()
+
+
+def test_checker_catches_a_wrong_step_and_a_wrong_sum(tmp_path):
+    async def run_retrain(trial):
+        trial.use_ids()
+        await trial.clients.run_retrain()
+
+    violations = run_trial(tmp_path, run_retrain, install_defect=install_both_defects).findings.violations
+    assert any("the step of version" in message for message in violations["P5"])
+    assert any("the id sums of version" in message for message in violations["P1"])
+    assert "P5" in violations["audit"][0]
