@@ -44,9 +44,14 @@ def convert_to_arrow(values: np.ndarray) -> pa.Array:
 
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:
     """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
-    validity, data = chunk.buffers()
-    values = np.frombuffer(data, dtype, len(chunk), chunk.offset * dtype.itemsize)
+    values = np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
+    return values if (is_valid := read_validity(chunk)) is None else np.where(is_valid, values, null_value)
+
+
+def read_validity(chunk: pa.Array) -> np.ndarray | None:
+    """Return False for each null, or None if there is no null."""
     if not chunk.null_count:
-        return values
-    is_valid = np.unpackbits(np.frombuffer(validity, np.uint8), count=chunk.offset + len(chunk), bitorder="little")
-    return np.where(is_valid[chunk.offset :].view(bool), values, null_value)
+        return None
+    first_byte, first_bit = divmod(chunk.offset, 8)
+    bitmap = np.frombuffer(chunk.buffers()[0], np.uint8, offset=first_byte)
+    return np.unpackbits(bitmap, count=first_bit + len(chunk), bitorder="little")[first_bit:].view(bool)

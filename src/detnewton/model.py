@@ -6,6 +6,8 @@ import codecs
 import math
 import os
 from collections import Counter
+from collections.abc import Mapping
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -14,12 +16,14 @@ import msgspec
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.objective.encoding import Encoding
+from detnewton.ids.coefficients import IdCoefficients
+from detnewton.objective.encoding import Encoding, IdField
 
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import ArrayLike
 
+    from detnewton.ids.margins import IdScorer
     from detnewton.scoring import Scorer
 
 MODEL_FORMAT_VERSION = 1
@@ -29,21 +33,23 @@ EXTENDED_FORMAT_VERSION = 3
 """Of an encoded model whose scores depend on `fill_values` or `matches_values`, which a version 2 reader ignores."""
 TYPED_FORMAT_VERSION = 4
 """Of a model with an `InputColumn.category_type`, which a version 3 reader ignores."""
+ID_FORMAT_VERSION = 5
+"""Of a model with `Encoding.id_fields`, which a version 4 reader ignores."""
 
 
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
-        if not MODEL_FORMAT_VERSION <= self.format_version <= TYPED_FORMAT_VERSION:
+        if not MODEL_FORMAT_VERSION <= self.format_version <= ID_FORMAT_VERSION:
             raise ValueError(
                 f"it has format_version {self.format_version}; "
-                f"this release reads {MODEL_FORMAT_VERSION} to {TYPED_FORMAT_VERSION}"
+                f"this release reads {MODEL_FORMAT_VERSION} to {ID_FORMAT_VERSION}"
             )
 
 
 class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    """The click probability is `expit(coefficients @ x + intercept + offset)`."""
+    """The click probability is `expit(coefficients @ x + intercept + offset + the coefficients of the row's ids)`."""
 
     version: int
     snapshot: str
@@ -84,8 +90,12 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """By vector column, in lower case: its length in training. Unset if there is none, and before release 0.4.0."""
     decimal_comma_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     """Those, in lower case, whose text had a decimal comma in training. Scoring assumes no decimal point in them."""
+    other_shares: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
+    """By categorical column that has any: the share of the training rows, by weight, that were folded into `other`."""
+    ids: IdCoefficients | msgspec.UnsetType = msgspec.UNSET
+    """Those of `encoding.id_fields`."""
     format_version: int = MODEL_FORMAT_VERSION
-    """2 is raised to 3 or 4 if the other fields require it."""
+    """2 is raised to 3, 4 or 5 if the other fields require it."""
 
     def __post_init__(self) -> None:
         _FormatHeader(self.format_version)
@@ -97,6 +107,10 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             msgspec.structs.force_setattr(self, "format_version", EXTENDED_FORMAT_VERSION)
         if self.encoding is not None and any(column.category_type for column in self.encoding.columns):
             msgspec.structs.force_setattr(self, "format_version", TYPED_FORMAT_VERSION)
+        if self.id_fields:
+            msgspec.structs.force_setattr(self, "format_version", ID_FORMAT_VERSION)
+        if self.ids and len(self.ids.id_counts) != len(self.id_fields):
+            raise ValueError(f"ids has {len(self.ids.id_counts)} id_counts for {len(self.id_fields)} id_fields")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
             raise ValueError("feature_names are not the features of encoding")
         if self.encoding is not None and self.offset_column in self.feature_names:
@@ -111,6 +125,21 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             raise ValueError("coefficients and intercept must be finite")
         if not 0 < self.negative_sampling_rate <= 1:
             raise ValueError(f"negative_sampling_rate must be above 0 and at most 1, got {self.negative_sampling_rate}")
+
+    @property
+    def id_fields(self) -> tuple[IdField, ...]:
+        return self.encoding.id_fields or () if self.encoding else ()
+
+    @cached_property
+    def id_scorer(self) -> IdScorer | None:
+        if not self.id_fields:
+            return None
+        if not self.ids:
+            raise InputError("the model has id_fields, but lacks the key ids, which names their coefficients")
+
+        from detnewton.ids.margins import IdScorer
+
+        return IdScorer(self.id_fields, self.ids)
 
     @cached_property
     def scorer(self) -> Scorer:
@@ -134,6 +163,19 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Model:
+        """Read the JSON at `path`. The file of id coefficients beside it, if any, is verified and memory-mapped."""
+        model = cls._read_json(path)
+        try:
+            if model.ids:
+                model.ids.map_file(Path(path))
+        except InputError:
+            if cls._read_json(path) == model:
+                raise
+            return cls.load(path)  # `save` has replaced both files meanwhile.
+        return model
+
+    @classmethod
+    def _read_json(cls, path: str | os.PathLike[str]) -> Model:
         try:
             content = Path(path).read_bytes().removeprefix(codecs.BOM_UTF8)
         except OSError as error:
@@ -145,8 +187,37 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return msgspec.json.format(msgspec.json.encode(self)) + b"\n"
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replace `path` atomically and durably."""
+        """Replace `path` atomically and durably. The file of id coefficients, if any, is written beside it first.
+
+        The replaced model's file is then removed, unless other JSON in that directory names it.
+        """
+        replaced, directory = None, Path(os.path.realpath(path)).parent
+        if self.ids:
+            with suppress(InputError):
+                replaced = Path(path).is_file() and self._read_json(path).ids
+            write_atomically(directory / self.ids.file_name, self.ids.get_table().content)
         write_atomically(Path(path), self.encode_json())
+        if replaced:
+            replaced.remove_unused_file(directory)
+
+    def add_ids(self, arrays: Mapping[str, tuple[np.ndarray, np.ndarray]], **values: Any) -> Model:
+        """Return the model with id coefficients. The arguments are those of `IdCoefficients.from_arrays`."""
+        return msgspec.structs.replace(self, ids=IdCoefficients.from_arrays(self.id_fields, arrays, **values))
+
+    def get_id_arrays(self) -> dict[str, tuple[np.ndarray, np.ndarray]]:
+        """Return the ascending uint64 keys and the float32 coefficients of each id field, by name."""
+        if not self.ids:
+            return {}
+        return {field.name: self.ids.get_table().get_field(index) for index, field in enumerate(self.id_fields)}
+
+    def find_id_coefficient(self, field_name: str, *cells: Any) -> float:
+        """Return the coefficient of one id, or 0.0 if it has none.
+
+        A cross `A:B` takes two cells, a bucket column a number, and a sparse vector an index.
+        """
+        if self.id_scorer is None:
+            raise InputError("the model has no id fields")
+        return self.id_scorer.find_coefficient(field_name, cells)
 
     def list_terms(self) -> list[tuple[str, float]]:
         """Return each feature with its coefficient. The offset column, if any, is last, with coefficient 1."""
@@ -170,13 +241,14 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             coefficients=match_coefficients(self.scorer.feature_terms, encoding),
             offset_column=None,  # It may have become a feature.
             standard_errors=None,
+            ids=msgspec.UNSET,
             encoding=encoding,
             format_version=ENCODED_FORMAT_VERSION,
         )
 
     def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
-        margins: np.ndarray = self.scorer.compute_products(rows, offsets) + self.intercept
+        margins: np.ndarray = self.scorer.compute_products(rows, offsets, self.id_scorer) + self.intercept
         return margins
 
     def predict_proba(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:

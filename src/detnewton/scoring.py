@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -22,6 +22,9 @@ from detnewton.cell_text import (
 )
 from detnewton.errors import CellError, InputError
 from detnewton.terms import CategoryTerm, NumericTerm, Term, sum_terms
+
+if TYPE_CHECKING:
+    from detnewton.ids.margins import IdScorer
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
 _BLOCK_VALUE_COUNT = 2**17
@@ -54,10 +57,12 @@ class Scorer:
         self._feature_names = list(coefficients)
         self._coefficients = np.array(list(coefficients.values()), np.float64)
 
-    def compute_products(self, rows: Any, offsets: ArrayLike | None) -> np.ndarray:
+    def compute_products(self, rows: Any, offsets: ArrayLike | None, id_scorer: "IdScorer | None" = None) -> np.ndarray:
         """A table holds the input columns, which are matched by name. An array holds the features, by position."""
         terms = self.terms if offsets is None else self.feature_terms
-        if type(rows) is dict and math.isfinite(product := _multiply_scalars(terms, rows)):
+        if id_scorer is not None:
+            products = _multiply_id_table(self, id_scorer, terms, rows)
+        elif type(rows) is dict and math.isfinite(product := _multiply_scalars(terms, rows)):
             products = np.array([product])
         elif (column_names := _get_column_names(rows)) is not None:
             products = _multiply_table(self, terms, rows, column_names)
@@ -136,6 +141,39 @@ def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
     return math.nan
 
 
+def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", terms: Sequence[Term], rows: Any) -> np.ndarray:
+    if (column_names := _get_column_names(rows)) is None:
+        raise InputError("the model has id fields, so rows must have named columns: pass a data frame or a mapping")
+    stored = _select_columns(id_scorer.terms, rows, column_names, scorer.vector_lengths)
+    values = dict(zip(id_scorer.columns, stored, strict=True))
+    products = _multiply_table(scorer, terms, rows, column_names) if terms else None
+    # A list is one row's cell only beside a scalar. Otherwise it is a column.
+    is_single_row = (products is None or len(products) == 1) and (
+        any(map(_is_scalar, [*stored, *(rows[term.name] for term in terms if term.name in rows)]))
+        if isinstance(rows, Mapping)
+        else _is_single_row(rows, [])
+    )
+    for column, term in zip(id_scorer.columns, id_scorer.terms, strict=True):
+        if column.edges is not None:
+            values[column] = _convert_column(scorer.decimal_comma_columns, {}, term, values[column])
+        elif is_single_row:
+            cell = values[column]
+            values[column] = [cell.to_pylist() if hasattr(cell, "to_pylist") else cell]
+    columns = id_scorer.convert_columns(values)
+    row_count = columns[0].row_count if products is None else len(products)
+    for column, entries in zip(values, columns, strict=True):
+        if entries.row_count != row_count:
+            raise InputError(f"column {column.name!r} must have {row_count} rows, got {entries.row_count}")
+    margins = id_scorer.compute_margins(columns)
+    return margins if products is None else margins + products
+
+
+def _is_scalar(values: Any) -> bool:
+    if hasattr(values, "ndim"):
+        return bool(values.ndim == 0)
+    return isinstance(values, str | bytes | dict) or not isinstance(values, Sized)
+
+
 def _multiply_table(scorer: Scorer, terms: Sequence[Term], rows: Any, column_names: list[Any]) -> np.ndarray:
     names = [term.name for term in terms]
     convert_column = partial(_convert_column, scorer.decimal_comma_columns, {})
@@ -203,7 +241,7 @@ def _is_single_row(rows: Any, scalar_names: list[str]) -> bool | None:
     if not scalar_names:
         return None
     values = rows[scalar_names[0]]
-    if isinstance(values, str | bytes) or not isinstance(values, Sized) or getattr(values, "ndim", 1) == 0:
+    if _is_scalar(values):
         return True
     return None if len(values) == 1 else False
 

@@ -108,10 +108,10 @@ def convert_to_elements(
     if hasattr(values, "to_arrow"):
         values = values.to_arrow()
     if isinstance(values, dict) or values is None or (isinstance(values, float) and math.isnan(values)):
-        values = _build_vector_array([values])
+        values = build_vector_array([values])
     elif not isinstance(values, pa.Array | pa.ChunkedArray):
         items = list(values)
-        values = _build_vector_array([items] if _is_single_vector(items, is_single_row, expected_length) else items)
+        values = build_vector_array([items] if _is_single_vector(items, is_single_row, expected_length) else items)
     if values.null_count == len(values):
         return np.broadcast_to(np.nan, (_MAX_EMPTY_LENGTH, len(values))), None
     if not is_vector(values.type):
@@ -143,7 +143,7 @@ def _is_single_vector(items: list[Any], is_single_row: bool | None, expected_len
     return False
 
 
-def _build_vector_array(vectors: list[Any]) -> pa.Array:
+def build_vector_array(vectors: list[Any]) -> pa.Array:
     if vectors and {*map(type, vectors)} <= {list, np.ndarray} and len({*map(len, vectors)}) == 1:
         # Complete rows are converted at once.
         matrix = np.array(vectors)
@@ -181,6 +181,18 @@ def _fill_masked(values: Any) -> Any:
 
 
 def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
+    values, indexes, offsets = decode_entries(chunk, length, first_row)
+    if indexes is None:
+        return _transpose(values.reshape(len(chunk), length))
+
+    from scipy.sparse import csr_array
+
+    return csr_array((values, indexes, offsets), shape=(len(chunk), length)).tocsc().T
+
+
+def decode_entries(chunk: pa.Array, length: int, first_row: int) -> tuple[np.ndarray, np.ndarray | None, np.ndarray]:
+    """Return the values, indexes and row offsets of a CSR matrix. The indexes are None if every row is dense."""
+
     def check_rows(is_invalid: np.ndarray, cause: str, row_indexes: np.ndarray | None = None) -> None:
         if is_invalid.any():
             index = int(is_invalid.argmax())
@@ -195,11 +207,11 @@ def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
     is_other_length = (lengths != length) & _to_numpy(chunk.is_valid().cast(pa.uint8()), 0).astype(bool)
     other_length = lengths[is_other_length.argmax()]
     check_rows(is_other_length, f"the vector has {other_length} elements, but the first one has {length}")
+    offsets = np.concatenate(
+        [np.zeros(1, np.int32), np.cumsum(counts, dtype=np.int32 if len(values) < 2**31 else None)]
+    )
     if not is_sparse.any() and not chunk.null_count:
-        return _transpose(values.reshape(len(chunk), length))
-
-    from scipy.sparse import csr_array
-
+        return values, None, offsets
     indexes = np.empty(len(values), np.int32)
     is_sparse_entry = np.repeat(is_sparse, counts)
     indexes[~is_sparse_entry] = np.tile(np.arange(length, dtype=np.int32), np.count_nonzero(counts[~is_sparse]))
@@ -211,10 +223,7 @@ def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
         is_invalid[1:] |= (sparse_indexes[1:] <= sparse_indexes[:-1]) & (row_indexes[1:] == row_indexes[:-1])
         check_rows(is_invalid, f"`indices` must increase strictly and be between 0 and {length - 1}", row_indexes)
         indexes[is_sparse_entry] = sparse_indexes
-    offsets = np.concatenate(
-        [np.zeros(1, np.int32), np.cumsum(counts, dtype=np.int32 if len(values) < 2**31 else None)]
-    )
-    return csr_array((values, indexes, offsets), shape=(len(chunk), length)).tocsc().T
+    return values, indexes, offsets
 
 
 def _count_elements(lists: pa.Array) -> np.ndarray:

@@ -12,7 +12,7 @@ import msgspec
 from detnewton.config.worker import parse_byte_count
 from detnewton.data.names import parse_file_name
 from detnewton.errors import InputError
-from detnewton.formats.settings import Curvature, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MAX_IDS, Curvature, TrainingSettings
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 
@@ -152,8 +152,13 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
         ("--exclude", "comma-separated names or glob patterns that are not features"),
         ("--reserved-columns", "comma-separated names of other models' labels, which need not exist"),
         ("--categorical", "comma-separated names or glob patterns of columns to one-hot encode"),
+        ("--ids", "the same for text, integer or list columns with any number of values, each with a coefficient"),
+        ("--bucket", "the same for numeric features that also get a coefficient for each quantile bucket"),
     ):
         group.add_argument(option, type=_split_list, action="extend", metavar="PATTERNS", help=text)
+    group.add_argument(
+        "--cross", type=_split_list, action="extend", metavar="A:B", help="a coefficient for each pair of values"
+    )
     group.add_argument(
         "--missing", choices=["indicator"], help="a null or NaN cell becomes 0, and sets an indicator feature"
     )
@@ -174,6 +179,10 @@ def add_optimizer_options(parser: argparse.ArgumentParser, *, has_penalties: boo
             "--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})"
         )
         group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
+    group.add_argument("--id-l2", type=float, metavar="X", help="--l2 for ids (default: by the row count)")
+    group.add_argument(
+        "--max-ids", type=int, metavar="N", help=f"drop the rarest ids beyond this count (default: {DEFAULT_MAX_IDS})"
+    )
     group.add_argument(
         "--standardize",
         action=argparse.BooleanOptionalAction,

@@ -1,20 +1,18 @@
 """Selection of a file's columns, checked from its schema alone."""
 
-import glob
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
-from difflib import get_close_matches
-from fnmatch import fnmatchcase
 
 import pyarrow as pa
 
-from detnewton.cell_text import NUMBER, fold_name
+from detnewton.cell_text import NUMBER
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.objective.column_patterns import format_names, match_patterns
 from detnewton.scoring import parse_element_name
 from detnewton.vectors import check_categorical_vector, is_vector
 
@@ -22,7 +20,6 @@ from detnewton.vectors import check_categorical_vector, is_vector
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
 _UNNAMED_COLUMN = re.compile(r"Unnamed: \d+(\.\d+)*")
 """The name that pandas gives such an index when it reads the CSV file, and keeps when it writes the frame again."""
-_LISTED_NAME_COUNT = 8
 
 
 def get_role_columns(settings: DataSettings) -> list[str]:
@@ -42,7 +39,7 @@ def select_features(table: TableFile, settings: DataSettings) -> list[str]:
 
 
 def select_categorical(selected_names: list[str], settings: DataSettings) -> list[str]:
-    matched = _match_patterns(selected_names, settings.categorical, "categorical")
+    matched = match_patterns(selected_names, settings.categorical, "categorical")
     return [name for name in selected_names if name in matched]
 
 
@@ -54,9 +51,9 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
-        selected = _match_patterns(names, settings.features, "features")
+        selected = match_patterns(names, settings.features, "features")
         names = [name for name in names if name in selected]
-    excluded = _match_patterns(table.schema.names, settings.exclude, "exclude")
+    excluded = match_patterns(table.schema.names, settings.exclude, "exclude")
     names = [name for name in names if name not in excluded]
     if not names:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
@@ -114,11 +111,6 @@ def match_columns(table: TableFile, names: Collection[str]) -> dict[str, str]:
     return {name: requested[name] for name in table.schema.names if name in requested}
 
 
-def format_names(names: list[str]) -> str:
-    listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
-    return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
-
-
 def _describe_columns(table: TableFile) -> str:
     names = table.schema.names
     description = f"the columns are {format_names(names)}"
@@ -138,35 +130,6 @@ def _list_index_columns(table: TableFile) -> set[str]:
         *(entry for entry in entries if isinstance(entry, str)),
         *filter(_UNNAMED_COLUMN.fullmatch, table.schema.names),
     }
-
-
-def _match_patterns(names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
-    matches = {pattern: _match_names(names, pattern) for pattern in patterns}
-    if unmatched := [pattern for pattern, matched in matches.items() if not matched]:
-        names_by_folded_name = {name.casefold(): name for name in names}
-        similar = get_close_matches(unmatched[0].casefold(), names_by_folded_name, 1)
-        hint = f"; the most similar is {names_by_folded_name[similar[0]]!r}" if similar else ""
-        raise InputError(f"{setting} {format_names(unmatched)} match none of the columns {format_names(names)}{hint}")
-    return set().union(*matches.values())
-
-
-def _match_names(names: list[str], pattern: str) -> set[str]:
-    """An exact name takes precedence, so that a column such as `price[usd]` can be selected.
-
-    An element `NAME[i]` is also matched through `NAME`, and by a pattern such as `NAME[1?]` with literal brackets.
-    """
-    if pattern in names:
-        return {pattern}
-    vector_names = {name: element[0] for name in names if (element := parse_element_name(name))}
-    if elements := {name for name, vector_name in vector_names.items() if vector_name == pattern}:
-        return elements
-    vector_name, _, index_pattern = pattern.rpartition("[")
-    if vector_name in vector_names.values():
-        return {name for name in vector_names if fnmatchcase(name, f"{glob.escape(vector_name)}[[]{index_pattern}")}
-    matched = {
-        name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)
-    }
-    return matched or {name for name in names if fold_name(name) == fold_name(pattern)}
 
 
 def is_categorical_type(data_type: pa.DataType) -> bool:

@@ -16,7 +16,6 @@ from detnewton.cell_text import AmbiguousNumberError, parse_number
 from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
 from detnewton.data.columns import (
-    format_names,
     is_categorical_type,
     is_numeric_type,
     list_selected_columns,
@@ -30,6 +29,7 @@ from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
+from detnewton.objective.column_patterns import format_names
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "
 _MAX_MARKER_SHARE = 0.1

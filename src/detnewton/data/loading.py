@@ -17,7 +17,7 @@ import xxhash
 
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
-from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
+from detnewton.data.columns import check_columns, get_role_columns, match_columns, select_features
 from detnewton.data.corrections import compute_corrections, select_readable_corrections
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.downloads import READ_AHEAD_BYTES
@@ -39,6 +39,7 @@ from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.column_patterns import format_names
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 from detnewton.scoring import fold_column_name

@@ -9,7 +9,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
+from detnewton.cell_text import fold_name
+
 MAX_FEATURE_COUNT = 4096
+DEFAULT_MAX_IDS = 2**24
 MINIMUM_COVERAGE = 0.9
 DEFAULT_MODEL = "default"
 _DELIMITER = re.compile(r'[^A-Za-z0-9"\\\r\n\0\x80-\U0010ffff]')
@@ -79,10 +82,26 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """Names or glob patterns of the selected columns that are one-hot encoded."""
     segments: tuple[str, ...] | UnsetType = UNSET
     """Columns whose clicks the release gate checks by value. They are features only if another setting names them."""
+    ids: tuple[str, ...] | UnsetType = UNSET
+    """Names or glob patterns of the selected columns in which each value has a coefficient."""
+    cross: tuple[str, ...] | UnsetType = UNSET
+    """Pairs of columns `A:B`. Each pair of their values, or of their buckets, has a coefficient."""
+    bucket: tuple[str, ...] | UnsetType = UNSET
+    """Names or glob patterns of the numeric features that also have a coefficient for each quantile bucket."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        for pair in self.cross or ():
+            names = list(map(fold_name, pair.split(":")))
+            if len(names) != 2 or not all(names) or names[0] == names[1]:
+                raise ValueError(f"cross must name two different columns as A:B, got {pair!r}")
+            if fold_name(self.label) in names:
+                raise ValueError(f"cross {pair!r} must not use the label")
 
     @property
     def needs_encoding(self) -> bool:
-        return self.missing is not None or bool(self.categorical)
+        """Whether the encoding depends on a profile of the rows."""
+        return self.missing is not None or bool(self.categorical or self.bucket)
 
 
 class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -105,12 +124,25 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     """An hour is unfit if its click rate, overall or in a site, is below this share of the lowest accepted one."""
     gate_max_loss_increase: Annotated[float, Meta(ge=0, le=100)] = 0.01
     """The gate rejects a model whose log-loss exceeds the current model's by this share, beyond sampling noise."""
+    id_l2: Annotated[float, Meta(gt=0)] | UnsetType = UNSET
+    """The penalty on id coefficients, on the scale of `l2`. By default inversely proportional to the row count."""
+    max_ids: Annotated[int, Meta(ge=1, le=2**28)] | UnsetType = UNSET
+    """The rarest ids beyond this count, `DEFAULT_MAX_IDS` by default, have no coefficient."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        for name, value in (("l2", self.l2), ("l1", self.l1)):
+        for name, value in (("l2", self.l2), ("l1", self.l1), ("id_l2", self.id_l2 or 0.0)):
             if not math.isfinite(value):
                 raise ValueError(f"{name} must be finite, got {value}")
+        if (self.ids or self.cross or self.bucket) and (conflict := self.describe_id_conflict()):
+            raise ValueError(conflict)
+
+    def describe_id_conflict(self) -> str | None:
+        """Return why these settings cannot train a model with id fields, if they cannot."""
+        name = "l1" if self.l1 else "standard_errors" if self.standard_errors else None
+        return name and (
+            f"{name} is not supported with ids, cross, bucket or sparse vectors of over {MAX_FEATURE_COUNT} elements"
+        )
 
     def get_data_settings(self) -> DataSettings:
         return DataSettings(**{name: getattr(self, name) for name in DataSettings.__struct_fields__})

@@ -7,7 +7,7 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 import enum
 import json
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -60,12 +60,49 @@ class Feature(NamedTuple):
     """Its index among the features of `column`."""
 
 
+class IdColumn(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True):
+    """By default, each cell is an id or a list of ids."""
+
+    name: str
+    edges: tuple[float, ...] | None = None
+    """If set, the cells are numbers, and the id is the count of the edges that do not exceed the cell."""
+    vector_length: int = 0
+    """If set, the cells are sparse vectors. Each index is an id, whose coefficient is multiplied by the element."""
+
+    @property
+    def selected_name(self) -> str:
+        """Its entry among a snapshot's selected columns, which like `NAME[i]` shows the length of a vector."""
+        return f"{self.name}[:{self.vector_length}]" if self.vector_length else self.name
+
+
+class IdField(msgspec.Struct, frozen=True):
+    """A set of ids with a coefficient each: those of one column, or the pairs of two columns' ids."""
+
+    name: str
+    columns: Annotated[tuple[IdColumn, ...], msgspec.Meta(min_length=1, max_length=2)]
+
+
+def list_id_columns(fields: Sequence[IdField]) -> list[IdColumn]:
+    return list(dict.fromkeys(column for field in fields for column in field.columns))
+
+
 class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     columns: tuple[InputColumn, ...]
     allows_missing: bool = False
     """A numeric cell may be missing. It is then 0 if its column has an indicator; else see `Model.fill_values`."""
     matches_values: bool = False
     """See `UntypedMatcher`. False in the models of release 0.2.0, which were trained on exact spellings."""
+    id_fields: tuple[IdField, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Sorted by name. They are not among the features."""
+
+    def list_id_field_names(self) -> list[str]:
+        return [field.name for field in self.id_fields or ()]
+
+    def list_selected_names(self) -> list[str]:
+        """Return the columns that it was derived from."""
+        id_columns = (field.columns[0] for field in self.id_fields or () if len(field.columns) == 1)
+        names = [*(column.name for column in self.columns), *(column.selected_name for column in id_columns)]
+        return list(dict.fromkeys(names))
 
     def list_features(self) -> list[Feature]:
         return [feature for column in self.columns for feature in column.list_features()]

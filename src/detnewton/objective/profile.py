@@ -12,6 +12,7 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
+from detnewton.objective.buckets import SampleSum
 from detnewton.objective.categories import InexactCategoryError, canonicalize_category, resolve_category_type
 from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
@@ -32,6 +33,8 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
+    samples: dict[str, bytes] = {}
+    """By column of the setting `bucket`."""
 
 
 def truncate_counts(counts: Mapping[str, int], limit: int) -> dict[str, int]:
@@ -67,18 +70,21 @@ class ProfileSum:
         self._counts: dict[str, Counter[str]] = defaultdict(Counter)
         self._missing_columns: set[str] = set()
         self.sketches = SketchSum()
+        self.sample_sum = SampleSum()
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
         for name, counts in profile.category_counts.items():
             self._counts[name].update(counts)
         self.sketches.add_columns(profile.sketches)
+        self.sample_sum.add_samples(profile.samples)
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
         for name, counts in other._counts.items():
             self._counts[name].update(counts)
         self.sketches.add_columns(other.sketches.merge_columns())
+        self.sample_sum.add_samples(other.sample_sum.samples)
 
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
@@ -135,4 +141,5 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         sketches=total.sketches.merge_columns(),
+        samples=total.sample_sum.samples,
     )

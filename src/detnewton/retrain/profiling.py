@@ -1,14 +1,17 @@
-"""Round 0 of a retrain with `missing` or `categorical`: workers profile the splits that no earlier retrain has."""
+"""Round 0 of a retrain with `missing`, `categorical` or `bucket`: workers profile the splits that are new."""
 
 import math
 from collections import Counter
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import TimingSettings
+from detnewton.objective.buckets import assign_edges
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.id_fields import divide_columns
 from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum
 from detnewton.retrain.availability import SplitStatus
@@ -71,6 +74,7 @@ class ProfileRound:
         now: float,
     ) -> None:
         """Open the request in `supervisor`. It stays open until `awaited_splits` are profiled or excluded."""
+        column_names, self._id_fields = divide_columns(column_names, supervisor.table.settings)
         self.column_names = column_names
         self._supervisor = supervisor
         self._assignment = assignment
@@ -113,6 +117,8 @@ class ProfileRound:
     def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
         total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
         encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
+        if id_fields := assign_edges(self._id_fields, total.sample_sum.samples, previous_encoding):
+            encoding = replace(encoding, id_fields=id_fields)
         return assign_origins(encoding, total.sketches.merge_columns(), previous_encoding)
 
     def sum_profiles(self) -> ProfileSum:

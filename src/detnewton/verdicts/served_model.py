@@ -93,6 +93,7 @@ def _change_features(model: Model, feature_names: list[str], encoding: Encoding 
         coefficients=[0.0] * len(feature_names),
         offset_column=None,
         standard_errors=None,
+        ids=msgspec.UNSET,
         encoding=encoding,
         format_version=ENCODED_FORMAT_VERSION if encoding else MODEL_FORMAT_VERSION,
     )

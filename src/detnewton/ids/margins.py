@@ -1,0 +1,95 @@
+"""What a model's id fields add to the margins."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from detnewton.errors import CellError, InputError
+from detnewton.ids.cells import IdCells, compute_item_keys, convert_cells
+from detnewton.ids.coefficients import IdCoefficients
+from detnewton.ids.fields import FieldEntries, cross_entries, expand_items, find_buckets
+from detnewton.objective.encoding import IdColumn, IdField, list_id_columns
+from detnewton.terms import NumericTerm
+
+_BLOCK_KEY_COUNT = 2**13
+"""Searched at a time, so that the cache lines of one step are still cached in the next."""
+
+
+class IdScorer:
+    def __init__(self, fields: Sequence[IdField], coefficients: IdCoefficients) -> None:
+        self.fields, self.columns = fields, list_id_columns(fields)
+        self.terms = [NumericTerm(column.name, 0.0) for column in self.columns]
+        """They select `columns` from a table."""
+        self._coefficients = coefficients
+        self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
+
+    def check_cells(self, name: str, cells: IdCells) -> None:
+        if cells.has_numbers and name in self._coefficients.leading_zero_columns:
+            raise InputError(
+                f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
+                "read the column as text"
+            )
+
+    def convert_columns(self, values: Mapping[IdColumn, Any]) -> list[FieldEntries]:
+        """`values` has the cells of some columns. Those of a column with `edges` are an array of numbers."""
+        converted: list[Any] = []
+        for column, cells in values.items():
+            try:
+                converted.append(convert_column(column, cells))
+            except CellError as error:
+                raise InputError(f"column {column.name!r}: {error} (row index {error.row_index})") from None
+            except (TypeError, ValueError, NotImplementedError) as error:
+                raise InputError(f"column {column.name!r} must hold ids: {error}") from error
+            if isinstance(converted[-1], IdCells):
+                self.check_cells(column.name, converted[-1])
+        keys = iter(compute_item_keys([item for item in converted if isinstance(item, IdCells)]))
+        return [
+            FieldEntries(expand_items(item, next(keys)), item.offsets) if isinstance(item, IdCells) else item
+            for item in converted
+        ]
+
+    def compute_margins(self, columns: Sequence[FieldEntries]) -> np.ndarray:
+        """Return the float64 sum of all fields. `columns` has the entries of each of `self.columns`."""
+        table, margins, scalar_keys = self._coefficients.get_table(), np.zeros(columns[0].row_count), {}
+        for index, (first, *others) in enumerate(self._column_indices):
+            entries = cross_entries(columns[first], columns[others[0]]) if others else columns[first]
+            if entries.offsets is None:
+                scalar_keys[index] = entries.keys
+            else:
+                terms = table.find_coefficients(entries.keys, np.array([index])).astype(np.float64)
+                terms *= 1.0 if entries.values is None else entries.values
+                margins += np.bincount(entries.find_row_indices(), terms, len(margins))
+        if scalar_keys:
+            keys = np.concatenate(list(scalar_keys.values())).reshape(len(scalar_keys), len(margins))
+            indices, step = np.array(list(scalar_keys))[:, None], _BLOCK_KEY_COUNT // len(keys) + 1
+            for start in range(0, len(margins), step):
+                terms = table.find_coefficients(keys[:, start : start + step], indices)
+                margins[start : start + step] += terms.sum(axis=0, dtype=np.float64)
+        return margins
+
+    def find_coefficient(self, field_name: str, cells: Sequence[Any]) -> float:
+        names = [field.name for field in self.fields]
+        if field_name not in names:
+            raise InputError(f"the model has no id field {field_name!r}; its fields are {names}")
+        columns = self.fields[index := names.index(field_name)].columns
+        if len(cells) != len(columns) or any(np.ndim(cell) for cell in cells):
+            raise InputError(f"field {field_name!r} needs {len(columns)} scalar values, got {list(cells)}")
+        values = {
+            IdColumn(column.name, column.edges): [cell] if column.edges is None else np.array([cell], float)
+            for column, cell in zip(columns, cells, strict=True)
+        }
+        first, *others = self.convert_columns(values)
+        keys = (cross_entries(first, *others) if others else first).keys
+        return float(self._coefficients.get_table().find_coefficients(keys, np.array([index]))[0])
+
+
+def convert_column(column: IdColumn, values: Any) -> IdCells | FieldEntries:
+    """Return the entries, or the cells if those are still to be hashed."""
+    if column.edges is not None:
+        return find_buckets(values, column.edges)
+    if column.vector_length:
+        from detnewton.ids.sparse_vectors import convert_vectors
+
+        return convert_vectors(values, column.vector_length)
+    return convert_cells(values)
