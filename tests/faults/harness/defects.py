@@ -5,7 +5,8 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.retrain import optimizers
+from detnewton.id_optimizer.step import IdStep
+from detnewton.retrain import collector, optimizers
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.messages import RejectionReason

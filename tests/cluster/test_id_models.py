@@ -1,0 +1,95 @@
+"""The life of id models on a real cluster with relays: retrains, the gate, decisions, pruning, the audit and backups."""
+
+import json
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from detnewton.client import NotFoundError
+from detnewton.errors import DetnewtonError
+from tests.support.commands import run_command
+from tests.support.shards import write_columns
+from tests.support.waiting import wait_until
+
+IDS = {"ids": ["ad", "page"]}
+
+
+def build_columns(seed, row_count=4000, is_inverted=False):
+    generator = np.random.default_rng(seed)
+    x, ads, pages = generator.standard_normal(row_count), *generator.integers(0, [[60], [10]], (2, row_count))
+    probabilities = expit(0.5 * x + 1.5 * np.cos(ads) + 0.7 * np.sin(pages) - 1.5)
+    labels = (generator.random(row_count) < probabilities) ^ is_inverted
+    return {"x": x, "ad": ads, "page": pages, "label": labels.astype(np.int8)}, probabilities
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    for hour in range(1, 6):
+        for shard in range(4):
+            columns, _ = build_columns((hour, shard), is_inverted=hour == 5)
+            write_columns(tmp_path / "data" / f"hour-{hour}" / f"shard-{shard}.parquet", columns)
+        (tmp_path / "data" / f"hour-{hour}" / "_SUCCESS").touch()
+    return tmp_path / "data"
+
+
+def run_retrain(client, hour, expected_state="published", **settings):
+    status = client.wait_for_retrain(client.submit_retrain(f"hour-{hour}", **settings))
+    assert status.state == expected_state, status.reason
+    return status
+
+
+def run_audit(directory):
+    result = run_command("audit", "--state-directory", directory, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_only_final_points_are_versions_and_they_stay_until_they_are_pruned(data_directory, start_cluster, tmp_path):
+    cluster = start_cluster(data_directory, "--workers", 2, "--relays", 1, replica_count=1)
+    client, (rows, probabilities) = cluster.client, build_columns(0)
+    first, second = run_retrain(client, 1, **IDS), run_retrain(client, 2, window=2, **IDS)
+    candidate = run_retrain(client, 3, "candidate", publish=False, **IDS)
+
+    assert [item.version for item in client.list_versions()] == [candidate.version, second.version, first.version]
+    assert np.abs(client.get_model().predict_proba(rows) - probabilities).mean() < 0.05
+    with pytest.raises(NotFoundError, match="is a checkpoint of an id model"):
+        client.get_model(first.version - 1)
+    assert run_audit(cluster.state_directory)["replayed_count"] == candidate.version
+
+    client.promote_candidate(candidate.version)
+    reverted = client.revert_model(second.version)
+    assert client.prune_coefficients(reverted.version - 1).file_count == 1
+    with pytest.raises(NotFoundError, match="was removed by `detnewton model prune`"):
+        client.get_model(first.version)
+    with pytest.raises(DetnewtonError, match=f"version {first.version} was removed"):
+        client.revert_model(first.version)
+    assert client.get_model().ids == client.get_model(second.version).ids
+
+    backup = run_command("backup", "--state-directory", cluster.state_directory, "--output", tmp_path / "backup")
+    assert backup.returncode == 0, backup.stderr
+    assert run_audit(tmp_path / "backup")["version_count"] == reverted.version + 1
+    (tmp_path / "backup/history/blobs" / reverted.ids.sha256).unlink()
+    assert reverted.ids.sha256 in run_command("audit", "--state-directory", tmp_path / "backup").stderr
+
+
+def test_gate_scores_the_model_in_service_with_all_its_ids(data_directory, start_cluster):
+    options = ["--set", "history.max_vector_bytes=1", "--set", "history.maintenance_interval_seconds=0.2"]
+    cluster = start_cluster(data_directory, "--workers", 1, *options, replica_count=1)
+    client = cluster.client
+
+    def check_retrain(hour, expected_state, **settings):
+        shards = [build_columns((hour, shard), is_inverted=hour == 5)[0] for shard in range(4)]
+        margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
+        status = run_retrain(client, hour, expected_state, **settings)
+        assert status.gate.overall.current.log_loss == pytest.approx(np.logaddexp(0, margins).mean(), rel=1e-4)
+        return status
+
+    run_retrain(client, 1, features=["x"])
+    check_retrain(2, "published", cross=["ad:page"], bucket=["x"], **IDS)
+    assert "the settings omit its column 'ad'" in check_retrain(3, "rejected", features=["x"]).reason
+    check_retrain(3, "rejected", features=["x", "page"], ids=["page"])
+    check_retrain(4, "published", **IDS)
+    last = check_retrain(5, "rejected", **IDS)
+
+    wait_until(lambda: run_audit(cluster.state_directory)["expired_count"] >= len(last.rounds))
