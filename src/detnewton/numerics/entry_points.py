@@ -92,7 +92,7 @@ def _define_unpacking(tuple_type: Any) -> Any:
             cell_type = getattr(argument_type, "dtype", argument_type)
             data = builder.bitcast(load_item(values[0], index), context.get_data_type(cell_type).as_pointer())
             if cell_type is argument_type:
-                arguments.append(builder.load(data))
+                arguments.append(context.unpack_value(builder, cell_type, data))
                 continue
             shape = [load_item(values[1], index * MAX_AXIS_COUNT + axis) for axis in range(argument_type.ndim)]
             item_size = context.get_constant(types.intp, context.get_abi_sizeof(context.get_data_type(cell_type)))

@@ -55,3 +55,13 @@ def fence_stores(_typing_context: Any) -> Any:
         builder.fence("seq_cst")
 
     return types.void(), generate
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def compute_square_root(_typing_context: Any, value: Any) -> Any:
+    """Unlike `math.sqrt`, it declares no symbol of the C library, so the kernel's machine code can be cached."""
+
+    def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return builder.call(builder.module.declare_intrinsic("llvm.sqrt", [values[0].type]), values)
+
+    return value(value), generate

@@ -38,6 +38,12 @@ def compile_kernel(*, reorders_sums: bool = False) -> Callable[[Function], Funct
     return decorator
 
 
+def compile_reproducible_kernel(function: Function) -> Function:
+    """Without fused or reordered operations, the results have the same bits on every processor (P5)."""
+    decorator: Callable[[Function], Function] = numba.njit(fastmath=False, **_OPTIONS)
+    return decorator(function)
+
+
 @compile_kernel()
 def accumulate_gradients(
     tiles: np.ndarray,

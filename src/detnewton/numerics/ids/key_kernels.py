@@ -82,3 +82,13 @@ def merge_counts(
         squares[np.uint64(count)] = left_squares[i] * uses_left + right_squares[j] * uses_right
         left, right, count = left + uses_left, right + uses_right, count + 1
     output_count[0] = count
+
+
+@compile_kernel()
+def copy_matches(source_keys: np.ndarray, source_values: np.ndarray, keys: np.ndarray, values: np.ndarray) -> None:
+    """Copy the value of each key that both sorted arrays have. `values` must start as zeros."""
+    source = target = 0
+    while source < len(source_keys) and target < len(keys):
+        source_key, key = source_keys[np.uint64(source)], keys[np.uint64(target)]
+        values[np.uint64(target)] = source_values[np.uint64(source)] if source_key == key else 0.0
+        source, target = source + (source_key <= key), target + (key <= source_key)

@@ -1,10 +1,52 @@
 """The id kernels of each module. An argument is written as its NumPy type code and its axis count."""
 
+RATIO_BITS = 20
+"""A node's record of an id is a uint32: the coarse column, then the ratio in fixed point with this many bits."""
+SHARE_BITS = 8
+"""A link of an id is a uint32: the index of its parent, then the code of its share in this many bits."""
+MAX_RATIO_CODE, MAX_SHARE_CODE = 2**RATIO_BITS - 1, 2**SHARE_BITS - 1
+LANE_COUNT = 256
+"""The independent partial sums of a reproducible dot product."""
+INTERLEAVED_SUM_COUNT = 4
+"""The partial sums of a coarse column. With one, consecutive ids would wait for each other's stores."""
+
 ID_KERNELS = {
+    "row_kernels": {
+        "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
+        "add_id_margins": "I1 l1 f1 d1 d1",
+        "add_id_products": "I1 l1 f1 d1 ?0 d1 d1",
+        "count_votes": "I1 I1 i1 d1 i1 d1",
+        "gather_slots": "f1 i1 d1",
+        "scatter_slots": "d1 i1 d1",
+    },
+    "coarse_kernels": {
+        "transform_rows": "I1 l1 f1 i1 I1 I1 I1 I1 I1 f1 H1 f1",
+        "regress_rows": "I1 l1 f1 i1 f1 f1",
+        "accumulate_coarse_hessian": "I2 H1 f1 l0 d1 d2 I2 d2 d1",
+        "factorize_rows": "d2 d1 l0 l0",
+        "eliminate_rows": "d2 l0 l0 l0 l0",
+        "solve_factored": "d1 d1",
+    },
+    "node_kernels": {
+        "eliminate_curvatures": "I1 d1 d1 d0 d1 d1",
+        "restrict_node": "d1 I1 I1 d1 I1 d1 d1 d2",
+        "pull_links": "I1 d1 d1",
+        "prolong_node": "d1 I1 f1 d1 d1 d1",
+        "sum_overlaps": "I1 f1 d2",
+    },
+    "vector_kernels": {
+        "dot_differences": "l1 d1 d2",
+        "add_differences": "l1 d1 d1",
+        "move_point": "f1 d1 d0 d0 f1",
+        "pack_sparse": "d1 L1 f1 d1",
+        "add_sparse": "L1 f1 d1",
+        "merge_votes": "l1 i1 d1 i1 d1",
+    },
     "key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",
         "find_keys": "L1 I1 L1 I1",
         "rehash_keys": "L1 I1",
+        "copy_matches": "L1 f1 L1 f1",
         "merge_counts": "L1 f1 f1 L1 f1 f1 L1 f1 f1 l1",
     },
 }

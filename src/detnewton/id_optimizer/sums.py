@@ -1,0 +1,103 @@
+"""The id part of an answer. Relays and the leader add these in any grouping."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+
+from detnewton.id_optimizer.key_sample import KeySample, merge_key_samples
+from detnewton.id_optimizer.task import IdTask
+from detnewton.numerics.ids.key_counts import KeyCounts, merge_key_counts
+from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum, add_sparse_sums, merge_parent_votes
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.summation import sum_rows
+from detnewton.optimizer.task import count_hessian_values, is_bounded
+
+_Item = TypeVar("_Item")
+
+
+class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """Round 0 sets the first two fields. The others are divided by `IdLayout.weight_sum`, and have no penalty."""
+
+    key_counts: list[KeyCounts] = []
+    sample: KeySample | None = None
+    gradients: list[SparseSum] = []
+    """For each field, without the heads."""
+    head_gradient: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    curvatures: list[SparseSum] = []
+    """The Hessian's diagonal, for each field."""
+    votes: list[ParentVotes] = []
+    regression_sums: list[SparseSum] = []
+    hessian: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The packed upper triangle: the dense columns in the basis, the intercept, then any coarse columns."""
+    trace: float = 0.0
+    """Of the ids' Hessian, if there is a `hessian`."""
+    dropped_row_count: int = 0
+
+    def count_bytes(self) -> int:
+        """Return the size of the arrays."""
+        sums = [*self.gradients, *self.curvatures, *self.regression_sums, *(item.surpluses for item in self.votes)]
+        return (
+            sum(len(item.bitmap) + item.values.nbytes for item in sums)
+            + sum(len(item.parents) for item in self.votes)
+            + sum(len(item.keys) + item.counts.nbytes + item.mean_squares.nbytes for item in self.key_counts)
+            + (len(self.sample.keys) + self.sample.features.nbytes if self.sample else 0)
+            + self.hessian.nbytes
+        )
+
+    def is_well_formed(self, task: IdTask) -> bool:
+        sizes, head_count = (task.layout.field_sizes, len(task.layout.heads)) if task.layout else ([], 0)
+        links, regression_sizes = task.list_links(), [sizes[item.field] for item in task.list_regressions()]
+        expected_sums = [
+            (self.gradients, sizes),
+            (self.curvatures, sizes if task.hierarchy else []),
+            (self.regression_sums, regression_sizes),
+        ]
+        expected_arrays = [
+            (self.head_gradient, head_count),
+            (self.hessian, count_hessian_values(task.hessian_dimension)),
+        ]
+        return (
+            len(self.key_counts) == (0 if task.layout else task.field_count)
+            and all(counts.is_well_formed() for counts in self.key_counts)
+            and (self.sample is None) == (task.layout is not None)
+            and (self.sample is None or self.sample.is_well_formed(task.field_count, task.dense.dimension - 1))
+            and all(
+                len(items) == len(lengths) and all(map(SparseSum.is_well_formed, items, lengths))
+                for items, lengths in expected_sums
+            )
+            and len(self.votes) == len(links)
+            and all(
+                v.is_well_formed(sizes[child], sizes[parent])
+                for v, (child, parent) in zip(self.votes, links, strict=True)
+            )
+            and all(array.itemsize == 8 and len(array) == size and is_bounded(array) for array, size in expected_arrays)
+            and 0 <= self.trace < math.inf
+        )
+
+
+def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
+    """Return the sum of well-formed answers to one task. `parts` are not modified."""
+    if len(parts) == 1:
+        return parts[0]
+
+    def add_lists(add_items: Callable[[Sequence[_Item]], _Item], lists: list[list[_Item]]) -> list[_Item]:
+        return list(map_in_threads(add_items, zip(*lists, strict=True), min(thread_count, len(lists[0]))))
+
+    hessian, samples = parts[0].hessian.copy(), [part.sample for part in parts if part.sample]
+    for part in parts[1:]:
+        hessian += part.hessian
+    return IdSums(
+        key_counts=add_lists(merge_key_counts, [part.key_counts for part in parts]),
+        sample=merge_key_samples(samples) if samples else None,
+        gradients=add_lists(add_sparse_sums, [part.gradients for part in parts]),
+        head_gradient=sum_rows(np.array([part.head_gradient for part in parts])),
+        curvatures=add_lists(add_sparse_sums, [part.curvatures for part in parts]),
+        votes=add_lists(merge_parent_votes, [part.votes for part in parts]),
+        regression_sums=add_lists(add_sparse_sums, [part.regression_sums for part in parts]),
+        hessian=hessian,
+        trace=math.fsum(part.trace for part in parts),
+        dropped_row_count=sum(part.dropped_row_count for part in parts),
+    )

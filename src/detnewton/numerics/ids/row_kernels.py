@@ -1,0 +1,167 @@
+"""Numba loops over the rows of an `IdBlock`. `numerics/kernels.py` states the conventions."""
+
+import numpy as np
+
+from detnewton.numerics.ids.vector_kernels import add_vote
+from detnewton.numerics.intrinsics import prefetch_line
+from detnewton.numerics.kernels import compile_kernel, evaluate_row
+from detnewton.numerics.layout import COLUMN_GROUP_SIZE, MAX_MARGIN
+
+_PREFETCH_DISTANCE = 96
+
+
+@compile_kernel()
+def evaluate_rows(
+    tiles: np.ndarray,
+    error_tiles: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray,
+    point: np.ndarray,
+    residuals: np.ndarray,
+    curvatures: np.ndarray,
+    margins: np.ndarray,
+    sums: np.ndarray,
+) -> None:
+    """Like `accumulate_gradients` for one point, but also output each row's weighted residual and curvature.
+
+    On entry, `residuals` has each row's offset plus its id terms.
+    """
+    tile_count, column_count, row_count = tiles.shape
+    for t in range(tile_count):
+        rows = slice(t * row_count, (t + 1) * row_count)
+        for part in range(2):
+            _add_margins(error_tiles[t] if part else tiles[t], point[part * column_count :], residuals[rows])
+        _evaluate_losses(point[-1], labels[rows], weights[rows], residuals[rows], curvatures[rows], margins[rows], sums)
+        for part in range(2):
+            _add_products(error_tiles[t] if part else tiles[t], residuals[rows], sums[part * column_count :])
+
+
+@compile_kernel()
+def _add_margins(tile: np.ndarray, point: np.ndarray, margins: np.ndarray) -> None:
+    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
+        a0, a1, a2, a3 = point[j], point[j + 1], point[j + 2], point[j + 3]
+        for i in range(len(margins)):
+            margins[i] += a0 * tile[j, i] + a1 * tile[j + 1, i] + a2 * tile[j + 2, i] + a3 * tile[j + 3, i]
+
+
+@compile_kernel(reorders_sums=True)
+def _add_products(tile: np.ndarray, residuals: np.ndarray, sums: np.ndarray) -> None:
+    for j in range(len(tile)):
+        total = 0.0
+        for i in range(len(residuals)):
+            total += residuals[i] * tile[j, i]
+        sums[j] += total
+
+
+@compile_kernel(reorders_sums=True)
+def _evaluate_losses(
+    intercept: float,
+    labels: np.ndarray,
+    weights: np.ndarray,
+    residuals: np.ndarray,
+    curvatures: np.ndarray,
+    margins: np.ndarray,
+    sums: np.ndarray,
+) -> None:
+    residual_sum = loss_sum = 0.0
+    for i in range(len(residuals)):
+        margin = residuals[i] + intercept
+        residual, loss = evaluate_row(margin, labels[i])
+        margins[i] = min(max(margin, -MAX_MARGIN), MAX_MARGIN)
+        residuals[i], curvatures[i] = weights[i] * residual, weights[i] * abs(residual) * (1 - abs(residual))
+        residual_sum += weights[i] * residual
+        loss_sum += weights[i] * loss
+    sums[-2] += residual_sum
+    sums[-1] += loss_sum
+
+
+@compile_kernel()
+def prefetch_item(table: np.ndarray, indices: np.ndarray, position: int) -> None:
+    """Prefetch `table[indices[p]]` for a position `p` that the caller's loop will soon reach."""
+    index = indices[np.uint64(min(position + _PREFETCH_DISTANCE, len(indices) - 1))]
+    prefetch_line(np.int64(table.ctypes.data) + table.itemsize * np.int64(index))
+
+
+@compile_kernel()
+def get_value(values: np.ndarray, position: int) -> float:
+    if len(values):
+        return np.float64(values[np.uint64(position)])
+    return 1.0
+
+
+@compile_kernel()
+def add_id_margins(
+    slots: np.ndarray, offsets: np.ndarray, values: np.ndarray, coefficients: np.ndarray, margins: np.ndarray
+) -> None:
+    """`coefficients` is indexed by slot."""
+    for i in range(0 if len(offsets) else len(slots)):
+        prefetch_item(coefficients, slots, i)
+        margins[i] += coefficients[slots[i]]
+    for i in range(len(offsets) - 1):
+        total = 0.0
+        for k in range(offsets[i], offsets[i + 1]):
+            prefetch_item(coefficients, slots, k)
+            total += coefficients[slots[np.uint64(k)]] * get_value(values, k)
+        margins[i] += total
+
+
+@compile_kernel()
+def add_id_products(
+    slots: np.ndarray,
+    offsets: np.ndarray,
+    values: np.ndarray,
+    row_factors: np.ndarray,
+    squares_values: bool,
+    sums: np.ndarray,
+    magnitude_sum: np.ndarray,
+) -> None:
+    """Add each entry's value times its row's factor to `sums[slot]`.
+
+    `magnitude_sum[0]` grows by every rounded result's magnitude, so 2 ** -53 times it bounds the total rounding error.
+    """
+    total = 0.0
+    for i in range(0 if len(offsets) else len(slots)):
+        prefetch_item(sums, slots, i)
+        result = sums[slots[i]] + row_factors[i]
+        sums[slots[i]] = result
+        total += abs(result)
+    for i in range(len(offsets) - 1):
+        for k in range(offsets[i], offsets[i + 1]):
+            prefetch_item(sums, slots, k)
+            slot, value = slots[np.uint64(k)], get_value(values, k)
+            product = row_factors[i] * (value * value if squares_values else value)
+            sums[slot] += product
+            total += abs(sums[slot]) + abs(product)
+    magnitude_sum[0] += total
+
+
+@compile_kernel()
+def count_votes(
+    child_slots: np.ndarray,
+    parent_slots: np.ndarray,
+    parent_indices: np.ndarray,
+    weights: np.ndarray,
+    candidates: np.ndarray,
+    surpluses: np.ndarray,
+) -> None:
+    """Let each row vote for its parent's index, in the majority vote of its child slot."""
+    for i in range(len(child_slots)):
+        prefetch_item(candidates, child_slots, i)
+        prefetch_item(surpluses, child_slots, i)
+        add_vote(child_slots[i], parent_indices[parent_slots[i]], weights[i], candidates, surpluses)
+
+
+@compile_kernel()
+def gather_slots(vector: np.ndarray, slot_indices: np.ndarray, output: np.ndarray) -> None:
+    """A slot whose index is negative receives 0."""
+    for slot in range(len(slot_indices)):
+        prefetch_item(vector, slot_indices, slot)
+        output[slot] = vector[np.uint32(slot_indices[slot])] if slot_indices[slot] >= 0 else 0.0
+
+
+@compile_kernel()
+def scatter_slots(sums: np.ndarray, slot_indices: np.ndarray, vector: np.ndarray) -> None:
+    for slot in range(len(slot_indices)):
+        prefetch_item(vector, slot_indices, slot)
+        if slot_indices[slot] >= 0:
+            vector[np.uint32(slot_indices[slot])] += sums[slot]
