@@ -116,7 +116,10 @@ class TimedEngine:
         self._seconds_per_row = workload.load_seconds * workload.worker_count / workload.file_count
         self._seconds_per_row *= ROW_BYTES / workload.file_byte_count
 
-    def set_splits(self, request, splits):
+    def set_request(self, request, reference_blob):
+        """Its memory never fills."""
+
+    def set_splits(self, request, splits, expected_byte_count):
         end_time = max([time.monotonic(), *self._load_times.values()])
         for index, (split, age, *_) in splits.items():
             row_count = sum(file.byte_count // ROW_BYTES for file in split.files)

@@ -11,7 +11,7 @@ from detnewton.optimizer.missing_splits import build_candidate
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import Responses
-from detnewton.optimizer.summaries.anchor import build_anchor
+from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.pilot import Pilot
 from detnewton.optimizer.summaries.rows import SummarizedRows
 from detnewton.optimizer.task import RowSource
@@ -40,7 +40,8 @@ class SummarizingWorkers(InMemoryWorkers):
             return [self._summaries[index]]
         self.read_counts[index] += 1
         (rows,) = super().select_chunks(index, task, reference)
-        if task.row_source and rows.slices and (anchor := build_anchor(task, reference)):
+        if task.row_source and rows.slices and reference and (frame := task.frame or task.summary_query.frame):
+            anchor = Anchor(task.candidates[0], CurvatureModel(frame, reference))
             self._summaries[index] = SummarizedRows(rows, anchor, self._memory_share, self._generators[index])
         return [rows]
 

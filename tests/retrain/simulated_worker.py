@@ -103,7 +103,10 @@ class SimulatedWorker:
             self.session.handle_request(*message, self._cluster.now)
         self._wake_at(self._cluster.now + 0.001)
 
-    def set_splits(self, request, splits):
+    def set_request(self, request, reference_blob):
+        """Its memory never fills."""
+
+    def set_splits(self, request, splits, expected_byte_count):
         self._splits, self._columns = splits, decode_value(request.columns, Columns)
         self._failures = {index: failure for index, failure in self._failures.items() if index in splits}
 

@@ -16,6 +16,7 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
+from detnewton.optimizer.summaries.rows import SummarizedRows
 
 FileKey = tuple[str, int, str, int, int]
 
@@ -59,7 +60,7 @@ class CachedSplit:
     corrections: tuple[Correction, ...] = ()
     """Those that its chunks have. They also serve a source that needs none."""
     chunks: dict[int, SplitRows] = field(default_factory=dict)
-    """Those in memory, by index."""
+    """Those in memory, whole or summarized, by index."""
     chunk_summaries: list[ChunkSummary] = field(default_factory=list)
     """Of every chunk that was ever loaded."""
     summary: SplitSummary | None = None
@@ -94,6 +95,9 @@ class CachedSplit:
     @property
     def byte_count(self) -> int:
         return sum(rows.byte_count for rows in self.chunks.values())
+
+    def find_summarized_chunks(self) -> dict[int, SummarizedRows]:
+        return {index: rows for index, rows in self.chunks.items() if isinstance(rows, SummarizedRows)}
 
     @property
     def is_resident(self) -> bool:
@@ -155,6 +159,9 @@ class SplitCache:
         for cached in reversed(others.values()):
             if cached.snapshot not in snapshots:
                 (self._idle if self._is_in_window(cached) else self._expired).append(cached)
+
+    def count_idle_summary_bytes(self) -> int:
+        return sum(rows.byte_count for cached in self._idle for rows in cached.find_summarized_chunks().values())
 
     def _is_in_window(self, cached: CachedSplit) -> bool:
         windows = self._windows.values()

@@ -2,7 +2,7 @@
 
 A scan takes whichever split is loaded, so reading overlaps with computing and a stalled read holds up only its own
 split. If memory is full, a load evicts a chunk that its scan has finished with. Each scan thus starts with a full
-cache, and reads only the rest. See journal/split-cache.md.
+cache, and reads only the rest. Under another `MemoryPolicy`, that chunk becomes a summary. See journal/split-cache.md.
 """
 
 import logging
@@ -14,11 +14,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
 from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
 from detnewton.data.columns import get_role_columns
+from detnewton.data.compaction import Compactor
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
@@ -35,13 +37,14 @@ from detnewton.data.probes import (
     probe_pages,
     probe_split,
 )
-from detnewton.data.scans import LoadFailure, PipelineSplit, Scan, ScanAbortedError, SplitState
+from detnewton.data.scans import LoadFailure, MemoryPolicy, PipelineSplit, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
 from detnewton.objective.encoding import group_feature_names
+from detnewton.optimizer.summaries.anchor import Anchor
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
 
@@ -61,6 +64,8 @@ _HEADROOM_SHARE = 0.5
 _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
+_MAX_LOADING_SHARE = 1 / 5
+"""Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
 _DEFAULT_MEMORY_RATIO = 1.5
 _STALLED_PARSER_SHARE = 0.75
 """As `PARSER_SHARE`, with the stalled reads. They keep their buffers, because all of them may resume at once."""
@@ -139,6 +144,10 @@ class SplitPipeline:
         self._memory_ratio = _DEFAULT_MEMORY_RATIO
         self._rows_per_byte: float | None = None
         self._has_local_steps = True
+        self._policy = MemoryPolicy.STREAM
+        self._compactor: Compactor | None = None
+        self.expected_byte_count = 0.0
+        """Of the files that will finally be allocated, if that is more than now."""
         self._reserve_matrices(0)
 
     def _reserve_matrices(self, byte_count: int) -> None:
@@ -147,6 +156,15 @@ class SplitPipeline:
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
         self._row_capacity = limit - self._reserve_byte_count
+
+    def set_policy(self, policy: MemoryPolicy, build_anchor: Callable[[], Anchor] | None = None) -> None:
+        """Without `build_anchor`, no new summaries are made, and chunks are evicted instead."""
+        with self._condition:
+            self._policy, self._compactor = policy, Compactor(self._cache, build_anchor) if build_anchor else None
+            for split in self._splits.values():
+                split.needs_memory = False
+                split.is_deferred &= build_anchor is None
+            self._start_loads()
 
     def allocate_splits(
         self,
@@ -206,10 +224,25 @@ class SplitPipeline:
         return round(self._row_capacity / self._memory_ratio)
 
     def estimate_row_count(self, indices: Iterable[int]) -> int:
-        """Return the row count of these splits. For those that were never loaded, it follows from their bytes."""
+        """Return the rows that a scan of these splits receives. For those never loaded, it follows from their bytes."""
         with self._condition:
             splits = [self._splits[index] for index in indices if index in self._splits]
-            return round(sum(split.estimate_row_count(self._rows_per_byte) for split in splits))
+            row_count = sum(split.estimate_row_count(self._rows_per_byte) for split in splits)
+            for split in splits if self._policy is MemoryPolicy.SUMMARIZE else ():
+                summaries = split.cached.find_summarized_chunks().values() if split.cached.summary else ()
+                row_count -= sum(rows.row_count - rows.stored_row_count for rows in summaries)
+            return round(row_count)
+
+    def list_stale_splits(self, point: np.ndarray, max_age: int) -> list[int]:
+        """Return the splits with a summary whose anchor is not `point`, from the oldest summary to the newest."""
+        with self._condition:
+            stale = [
+                (rows.serial_number, split.index)
+                for split in self._splits.values()
+                for rows in split.cached.find_summarized_chunks().values()
+                if split.source.age <= max_age and not np.array_equal(rows.anchor.point, point)
+            ]
+        return list(dict.fromkeys(index for _, index in sorted(stale)))
 
     def prepare_headroom(self) -> None:
         """Fault in spare pages for the splits that may be taken over in the next retrain. Return when work arrives."""
@@ -235,9 +268,9 @@ class SplitPipeline:
                 self._other_buffer_byte_count -= byte_count
                 self._cache.release_bytes(byte_count)
 
-    def start_scan(self, indices: Iterable[int]) -> Scan:
+    def start_scan(self, indices: Iterable[int], policy: MemoryPolicy | None = None) -> Scan:
         """Scans must have disjoint splits. Read or stop each one, because its chunks hold memory until it does."""
-        scan = Scan()
+        scan = Scan(policy or self._policy)
         self.extend_scan(scan, indices)
         return scan
 
@@ -254,6 +287,8 @@ class SplitPipeline:
                 if not split.failure and not split.scan:
                     scan.add_split(split)
                     self._update_finished(split)
+            if any(split.needs_memory for split in splits):
+                self._on_change()
             self._start_loads()
             return True
 
@@ -303,6 +338,24 @@ class SplitPipeline:
                     self._trim_backup(split)
                     self._update_finished(split)
 
+    def read_resident_chunks(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+        """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it."""
+
+        def is_filling() -> bool:
+            loads = (load for load in self._loads.values() if load.owner and not load.owner.source.is_backup)
+            is_loading = not all(load.needs_memory or load.is_stalled for load in loads)
+            return is_loading and self._estimate_row_bytes() > self._row_capacity
+
+        with self._condition:
+            while not scan.is_aborted and is_filling():
+                self._condition.wait(_DEADLOCK_TIMEOUT_SECONDS)
+            splits = (split for split in self._splits.values() if not split.source.is_backup)
+            items = [(split.index, split.source, rows) for split in splits for rows in split.cached.chunks.values()]
+        while items and not scan.is_aborted:
+            yield items.pop()
+        if scan.is_aborted:
+            raise ScanAbortedError
+
     def _find_chunk(self, scan: Scan) -> tuple[PipelineSplit, int] | None:
         """A split can leave its scan until a chunk is taken, so that waits for its load, unless memory is full."""
         for split, index in scan.ready:
@@ -332,9 +385,13 @@ class SplitPipeline:
             split.is_finished = True
             self._on_change()
 
+    def _is_streamed_backup(self, split: PipelineSplit) -> bool:
+        """Beside summaries, a backup gets memory as a primary does, because it would otherwise be read in each round."""
+        return split.source.is_backup and self._compactor is None
+
     def _trim_backup(self, split: PipelineSplit) -> None:
         """A backup is kept whole or not at all."""
-        if split.source.is_backup and (
+        if self._is_streamed_backup(split) and (
             not split.finished_chunks <= split.cached.chunks.keys()
             or self._count_allocated_bytes() > self._row_capacity
         ):
@@ -540,7 +597,7 @@ class SplitPipeline:
         load.needs_memory = True
         self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
-            if self._is_deadlocked():
+            if self._is_deadlocked() and not load.get_owner().needs_memory:
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                 break
         load.needs_memory, load.progress_time = False, time.monotonic()
@@ -564,18 +621,49 @@ class SplitPipeline:
 
     def _count_usable_bytes(self, split: PipelineSplit) -> int:
         file_byte_count = sum(other.source.split.byte_count for other in self._splits.values())
-        is_streamed_backup = split.source.is_backup and file_byte_count > self.estimate_capacity()
+        is_streamed_backup = self._is_streamed_backup(split) and file_byte_count > self.estimate_capacity()
         return self._reserve_byte_count if is_streamed_backup else self._row_capacity
+
+    def _compute_capacity(self, buffer_bytes: int) -> int:
+        """Return the memory for rows beside the reads' buffers and `buffer_bytes`."""
+        parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
+        parser_bytes += sum(other.buffer_byte_count for other in self._loads.values() if other.is_stalled)
+        return min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
+
+    def _estimate_row_bytes(self) -> float:
+        """Return the memory that the rows of the final allocation would take."""
+        file_byte_count = sum(split.source.split.byte_count for split in self._splits.values())
+        return self._memory_ratio * max(file_byte_count, self.expected_byte_count, 1.0)
+
+    def _compact_to_fit(self, load: _Load, row_bytes: int, buffer_bytes: int) -> bool:
+        """Summarize and thin until the chunk fits. Return False if it must wait for chunks that are in use."""
+        while compactor := self._compactor:
+            split, splits, capacity = load.get_owner(), self._splits.values(), self._compute_capacity(buffer_bytes)
+            may_compact = split.scan or self._policy is MemoryPolicy.SUMMARIZE
+            if self._count_allocated_bytes() + row_bytes <= capacity or not may_compact:
+                break
+            loading_bytes = min((len(self._loads) + 1) * row_bytes, _MAX_LOADING_SHARE * capacity)
+            budget = capacity - min(max(loading_bytes, 2 * row_bytes), max(capacity / 2, row_bytes))
+            is_waiting = any(map(self._has_unfinished_chunk, splits))
+            is_waiting |= any(other.reserved_byte_count and not other.is_stalled for other in self._loads.values())
+            if not compactor.compact_chunk(splits, budget, self._estimate_row_bytes(), must_free=not is_waiting):
+                return not (is_waiting or compactor.is_busy)
+        return True
 
     def _evict_to_fit(self, load: _Load, row_bytes: int, buffer_bytes: int) -> bool:
         """Return whether a chunk can be loaded now. Raise `_LoadCancelledError` if waiting will not help."""
+        if not self._compact_to_fit(load, row_bytes, buffer_bytes):
+            return False
         split, splits = load.get_owner(), self._splits.values()
-        is_backup = split.source.is_backup
-        parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
-        parser_bytes += sum(other.buffer_byte_count for other in self._loads.values() if other.is_stalled)
-        capacity = min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
+        is_backup, capacity = self._is_streamed_backup(split), self._compute_capacity(buffer_bytes)
         excess: float = self._count_allocated_bytes(includes_backups=is_backup) + row_bytes - capacity
-        if excess > 0 and not split.scan:
+        if excess > 0 and self._policy is MemoryPolicy.HOLD and not is_backup:
+            if not split.needs_memory:
+                split.needs_memory = True
+                self._on_change()
+            return False
+        # A preload must not evict the summaries of older snapshots, which each stand for many times their size.
+        if not split.scan and excess + self._cache.count_idle_summary_bytes() * (self._compactor is None) > 0:
             for other in splits:
                 other.is_deferred |= other.priority >= split.priority
             raise _LoadCancelledError
@@ -622,6 +710,8 @@ class SplitPipeline:
     def _is_deadlocked(self) -> bool:
         """Return whether nothing will free memory, which a stalled read may hold. A load then exceeds the limit."""
         stall_time = time.monotonic() - _STALL_TIMEOUT_SECONDS
+        if self._compactor and self._compactor.is_busy:
+            return False
         return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
             (load.owner and not load.owner.source.is_backup) or load.progress_time > stall_time
             for load in self._loads.values()

@@ -1,5 +1,6 @@
 """The splits that are allocated to a worker, and how far each scan has come with them. The pipeline holds the lock."""
 
+import enum
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -11,6 +12,19 @@ from detnewton.numerics.limits import count_row_bytes
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
 _MAX_UNFINISHED_SHARE = 0.999
+
+
+class MemoryPolicy(enum.Enum):
+    """What happens to the rows that do not fit."""
+
+    STREAM = enum.auto()
+    """Each scan reads them again."""
+    HOLD = enum.auto()
+    """They wait, with `SplitState.needs_memory`, until the leader has chosen another policy."""
+    SUMMARIZE = enum.auto()
+    """Chunks that a scan has finished with become summaries, which later scans receive instead."""
+    RESUMMARIZE = enum.auto()
+    """The same, but a scan discards the summaries and reads their rows."""
 
 
 class ScanAbortedError(Exception):
@@ -31,6 +45,7 @@ class SplitState:
     """Of its current or last scan, loading included. It is 1.0 only once that scan has finished with the split."""
     is_resident: bool
     """All its chunks are in memory."""
+    needs_memory: bool = False
 
 
 @dataclass(eq=False)
@@ -41,6 +56,8 @@ class PipelineSplit:
     failure: LoadFailure | None = None
     is_deferred: bool = False
     """It does not fit in memory, so only a scan makes it load."""
+    needs_memory: bool = False
+    """`MemoryPolicy.HOLD` keeps a scan from finishing with it."""
     has_passed_checks: bool = False
     """Its last load ended after its checks, only to reserve its buffers, so the next one does not repeat them."""
     scan: "Scan | None" = None
@@ -66,10 +83,14 @@ class PipelineSplit:
             return False
         return self.cached.summary is None or any(map(self.needs_chunk, range(len(self.cached.chunk_summaries))))
 
+    def list_finished_chunks(self) -> list[int]:
+        """Return those in memory that no scan still needs."""
+        return [index for index in self.cached.chunks if self.scan is None or index in self.finished_chunks]
+
     def list_evictable_chunks(self) -> list[int]:
-        if self.scan is None:
-            return list(self.cached.chunks)
-        return [k for k in self.cached.chunks if k in self.finished_chunks and (self, k) != self.scan.last_chunk]
+        return [
+            index for index in self.list_finished_chunks() if not self.scan or (self, index) != self.scan.last_chunk
+        ]
 
     def evict_chunk(self, index: int) -> int:
         """Return the chunk's size in bytes."""
@@ -83,13 +104,15 @@ class PipelineSplit:
         row_count += _LOADING_SHARE * cached.decoded_row_count
         total = cached.summary.row_count if cached.summary else cached.estimated_row_count
         share = 1.0 if self.is_finished else min(row_count / (total or 1), _MAX_UNFINISHED_SHARE)
-        return SplitState(None if self.failure else cached.summary, self.failure, share, cached.is_resident)
+        summary = None if self.failure else cached.summary
+        return SplitState(summary, self.failure, share, cached.is_resident, self.needs_memory)
 
 
 @dataclass(eq=False)
 class Scan:
     """One pass over some of the allocated splits."""
 
+    policy: MemoryPolicy = MemoryPolicy.STREAM
     is_aborted: bool = False
     is_complete: bool = False
     indices: list[int] = field(default_factory=list)
@@ -104,7 +127,13 @@ class Scan:
     def add_split(self, split: PipelineSplit) -> None:
         split.scan, split.taken_chunks, split.finished_chunks, split.is_finished = self, set(), set(), False
         self.splits.add(split)
-        self.ready.extend((split, index) for index in sorted(split.cached.chunks))
+        unusable = {} if self.policy is MemoryPolicy.SUMMARIZE else split.cached.find_summarized_chunks()
+        self.ready.extend((split, index) for index in sorted(split.cached.chunks.keys() - unusable.keys()))
+        for index in unusable:
+            if self.policy is MemoryPolicy.HOLD:
+                split.needs_memory = True
+            else:
+                del split.cached.chunks[index]
 
     def remove_split(self, split: PipelineSplit) -> None:
         split.scan = None

@@ -157,6 +157,8 @@ class ClosedRound:
         if parent.checkpoint.optimizer.round_count == 0:
             new_vectors.update(parent.vectors)
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
+            if parent.checkpoint.optimizer.summary_phase and parent.reference_blob:  # It is the pilot's.
+                blobs[compute_digest(parent.reference_blob)] = parent.reference_blob
         baseline = checkpoint.review.baseline if checkpoint.review and outcome and model.converged else None
         return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline, id_sums, new_vectors), result
 

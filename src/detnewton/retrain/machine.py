@@ -1,6 +1,6 @@
 """The retrain state machine: events in, instructions out.
 
-    inventories -> plan -> (profiles) -> round -> commit -> round -> ... -> (renewal) -> finished
+    inventories -> plan -> (profiles) -> (pilot) -> round -> commit -> round -> ... -> (renewal) -> finished
 
 A plan is a split table with its `Supervisor`. It is replaced only if the files turn out to be others, which starts the
 optimizer again at its best point. If a file's authority has changed, the retrain starts again from its beginning.
@@ -45,6 +45,7 @@ from detnewton.retrain.instructions import (
 from detnewton.retrain.inventories import choose_feature_names, find_unselected_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
+from detnewton.retrain.pilot_exchanges import PilotExchanges, is_pilot_possible
 from detnewton.retrain.profiling import LateFiles, ProfileRound
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
@@ -247,6 +248,9 @@ class RetrainMachine:
         if supervisor.collector.is_closed:
             self._open_round(supervisor, now)
             return
+        if self._round and (members.needs_pilot or members.pilot):
+            self._advance_pilot(supervisor, self._round, now)
+            return
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
@@ -266,6 +270,19 @@ class RetrainMachine:
             self._check_profiles(supervisor, members.profiles, self._assessment, now)
         elif self._round and not is_planning:
             self._check_round(supervisor, self._round, self._assessment, now)
+
+    def _advance_pilot(self, supervisor: Supervisor, first: Round, now: float) -> None:
+        """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
+        members = self.members
+        if (pilot := members.pilot) is None:
+            pilot = members.pilot = PilotExchanges(first.parent, first.collector.request, members.workers, self._timing)
+        elif not pilot.close_if_due(now):
+            return
+        if pilot.is_finished:
+            self._parent = pilot.build_parent()
+            self._open_round(supervisor, now)
+        else:
+            self._instructions.append(Broadcast(*pilot.open_exchange(now)))
 
     def _check_profiles(
         self, supervisor: Supervisor, profiles: ProfileRound, assessment: Assessment, now: float
@@ -322,7 +339,8 @@ class RetrainMachine:
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
-        members.profiles = self._assessment = None
+        members.profiles = members.pilot = self._assessment = None
+        members.needs_pilot = False
         encoding = self._parent.checkpoint.encoding if self._parent else None
         if encoding and previous is None and table.settings.needs_encoding:
             # An earlier leader has profiled at least the splits that it has counted.
@@ -430,7 +448,9 @@ class RetrainMachine:
             float(supervisor.table.byte_counts.sum()),
             self._sent_digests,
             self._start.thread_count,
+            holds_rows=is_pilot_possible(self._parent.checkpoint, self.members.workers),
         )
+        self.members.pilot, self.members.needs_pilot = None, False
         self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request

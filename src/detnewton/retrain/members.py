@@ -19,6 +19,7 @@ from detnewton.retrain.messages import (
     list_senders,
     reject_contribution,
 )
+from detnewton.retrain.pilot_exchanges import PilotExchanges
 from detnewton.retrain.profiling import ProfileRound
 from detnewton.retrain.progress import ProgressReporter
 from detnewton.retrain.supervisor import Supervisor
@@ -43,6 +44,8 @@ class Members:
         self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time, now)
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
+        self.pilot: PilotExchanges | None = None
+        self.needs_pilot = False
         self.reporter = ProgressReporter(self.workers, timing, submit_time, now)
         self.inventory_wait = InventoryWait(timing, now)
         self.needs_plan = True
@@ -157,6 +160,8 @@ class Members:
         if supervisor is None or (collector := supervisor.collector) is None or collector.is_closed:
             return
         if report.request_digest == collector.request.tag.request_digest:
+            if report.needs_memory and collector.request.holds_rows and self.pilot is None:
+                self.needs_pilot = self.is_urgent = True
             has_advanced = supervisor.scheduler.add_report(worker, report, now)
             has_failures = bool(supervisor.scheduler.readers.failures)
             if has_advanced or (worker.has_work and not (worker.is_late or worker.is_stalled or has_failures)):
@@ -169,6 +174,8 @@ class Members:
             reasons: list[RejectionReason | None] = [
                 compare_tags(tag, expected) or RejectionReason.WRONG_REQUEST for _ in submission.parts
             ]
+        elif self.pilot is not None:
+            reasons = self.pilot.add_submission(submission)
         else:
             was_open = bool(supervisor.scheduler.is_uncovered.any())
             reasons = supervisor.add_submission(submission, now)

@@ -104,6 +104,10 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
+    holds_rows: bool = False
+    """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
+    is_pilot: bool = False
+    """A worker answers with the rows that it holds, and not with whole splits."""
 
     def strip_vectors(self) -> "RoundRequest":
         """Keep only their digests. The transport sends each vector by itself, once."""

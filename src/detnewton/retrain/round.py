@@ -29,6 +29,7 @@ class Round:
         file_bytes: float,
         sent_digests: Set[str],
         thread_count: int,
+        holds_rows: bool,
     ) -> None:
         """`file_bytes` is the window's size, and `sent_digests` are the vectors of the previous request."""
         self.parent = parent
@@ -41,7 +42,9 @@ class Round:
         new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
         transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
-        request = replace(request, columns=encode_value(columns), transfer_seconds=transfer_seconds)
+        request = replace(
+            request, columns=encode_value(columns), transfer_seconds=transfer_seconds, holds_rows=holds_rows
+        )
         self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 
     def change_splits(self, is_included: np.ndarray) -> bool:

@@ -162,6 +162,8 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     read_byte_count: int = 0
     """Read from storage under this assignment."""
     capacity: int = 0
+    needs_memory: bool = False
+    """Its rows do not fit, and the request `holds_rows`."""
     failures: dict[int, SplitFailure] = {}
     """By split index. A failure ends its attempt."""
 

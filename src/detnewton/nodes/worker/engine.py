@@ -27,6 +27,8 @@ class SplitProgress(NamedTuple):
     failure: SplitFailure | None = None
     """It stays until the split has been removed and set again."""
     is_resident: bool = False
+    needs_memory: bool = False
+    """It does not fit, and waits because the request `holds_rows`."""
 
 
 class PartResult(NamedTuple):
@@ -41,8 +43,11 @@ class PartResult(NamedTuple):
 class Engine(Protocol):
     """No method blocks. The result of each part that is not stopped goes to `Session.finish_part`."""
 
-    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
-        """Replace the splits to load, which are in the order of loading."""
+    def set_request(self, request: RoundRequest, reference_blob: bytes | None) -> None:
+        """Adopt what the request says about rows that do not fit in memory."""
+
+    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
+        """Replace the splits to load, which are in the order of loading. The last argument is the `Allocation`'s."""
 
     def start_part(
         self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool

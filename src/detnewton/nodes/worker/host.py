@@ -7,15 +7,17 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
 from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.data.scans import MemoryPolicy
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
+from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.id_optimizer.task import IdTask
@@ -24,9 +26,11 @@ from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgr
 from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
+from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.split_rows import SplitRows
-from detnewton.optimizer.task import RoundTask
+from detnewton.optimizer.summaries.anchor import build_anchor
+from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
 from detnewton.scheduler.division import Division, choose_first_splits
@@ -35,6 +39,12 @@ from detnewton.scheduler.messages import SplitFailure, compute_split_key
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_POLICIES = {
+    None: MemoryPolicy.STREAM,
+    RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
+    RowSource.CHECK_SAMPLES: MemoryPolicy.SUMMARIZE,
+    RowSource.FILES: MemoryPolicy.RESUMMARIZE,
+}
 
 
 class SplitHost:
@@ -57,6 +67,9 @@ class SplitHost:
         self._fingerprints = fingerprints
         self._on_result = on_result
         self._profiler: Profiler | None = None
+        self.refresh: SummaryRefresh | None = None
+        """Set once the retrain has published a model that rests on summaries."""
+        pipeline.set_policy(MemoryPolicy.STREAM)
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
@@ -107,7 +120,8 @@ class SplitHost:
         assignment = self._assignment
         self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.model, assignment.has_local_steps)
 
-    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
+    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
+        self._pipeline.expected_byte_count = expected_byte_count
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
@@ -123,6 +137,17 @@ class SplitHost:
             self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline)
             self._profiler.set_splits(sources, list(columns.names))
 
+    def set_request(self, request: RoundRequest, reference_blob: bytes | None) -> None:
+        if request.holds_rows or not request.task:
+            self._pipeline.set_policy(MemoryPolicy.HOLD if request.holds_rows else MemoryPolicy.STREAM)
+            return
+        task = decode_value(request.task, RoundTask)
+        frame = task.frame or task.summary_query.frame if task.summary_query else None
+        build = partial(build_anchor, task.candidates[0], frame, reference_blob) if frame and reference_blob else None
+        self._pipeline.set_policy(_POLICIES[task.row_source], build)
+        if build and task.summary_query and task.kind is RoundKind.RENEWAL:
+            self.refresh = SummaryRefresh(self._pipeline, task.candidates[0], task.summary_query.window)
+
     def start_part(
         self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool
     ) -> None:
@@ -131,7 +156,8 @@ class SplitHost:
             evaluate = self._profiler.create_part(number, splits, is_supplement)
         else:
             self._scans = {other: scan for other, scan in self._scans.items() if not scan.is_complete}
-            scan = self._scans[number] = self._pipeline.start_scan(splits)
+            scan = self._scans[number] = self._pipeline.start_scan(() if request.is_pilot else splits)
+            scan.indices = splits * request.is_pilot  # A pilot's part stands for them, whichever of their rows it has.
             source = request.tag.round_number, {index: self._splits[index].split for index in splits}, request.columns
             row_count = self._pipeline.estimate_row_count(i for i, split in self._splits.items() if not split.is_backup)
 
@@ -223,11 +249,16 @@ class SplitHost:
             decay = compute_decay(item.age, self._assignment.half_life, self._assignment.snapshot_ages)
             return WeightedRows(index, rows, decay, item.age, bool(item.corrections))
 
-        cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
+        read_chunks = self._pipeline.read_resident_chunks if request.is_pilot else self._pipeline.read_scan
+        cache, chunks = self._hessians, itertools.starmap(apply_row_weights, read_chunks(scan))
         try:
             if request.id_task:
                 return self._evaluate_ids(scan, request, row_count, chunks, is_supplement=source is None)
             task = decode_value(request.task, RoundTask)
+            if request.is_pilot:
+                resident = list(chunks)
+                row_count = sum(item.rows.stored_row_count for item in resident)
+                return PartResult(scan.indices, *self._create_step().evaluate(task, blob, 0, row_count, resident))
             if source is None:
                 result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
                 return PartResult(scan.indices, *result)

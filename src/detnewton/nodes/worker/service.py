@@ -66,6 +66,8 @@ class WorkerService:
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
         self._is_assigned, session = assignment is not None, self._session
+        if assignment is not None:
+            self._stop_refresh()
         if assignment is not None and session is not None and assignment == session.assignment:
             session.handle_new_path(time.monotonic())
         elif assignment is not None:
@@ -123,6 +125,7 @@ class WorkerService:
             self._call_on_loop(lambda: self._apply_event(lambda s: s.finish_part(number, result, time.monotonic())))
 
         self.handle_request(None, None)
+        self._stop_refresh()
         listing, old = Listing(self._storage.location), self._session.assignment if self._session else None
         get_listing_key = attrgetter("retrain_id", "attempt", "snapshots")
         if self._host and old and get_listing_key(old) == get_listing_key(assignment):
@@ -132,6 +135,10 @@ class WorkerService:
             self._storage.identity, assignment, listing, self._pipeline, self._fingerprints, finish_part, self._host
         )
         return self._host
+
+    def _stop_refresh(self) -> None:
+        if self._host and self._host.refresh:
+            self._host.refresh.stop_refresh()
 
     def _apply_event(self, event: Callable[[Session], None]) -> None:
         if self._session is not None:
@@ -233,6 +240,9 @@ class WorkerService:
 
     async def _prepare_next_retrain(self) -> None:
         preload, backoff = self._preload, Backoff()
+        if self._host and self._host.refresh:
+            self.handle_request(None, None)
+            await run_in_daemon_thread(self._host.refresh.refresh_splits)
         if self._storage.identity.shard is None:
             await run_in_daemon_thread(self._pipeline.prepare_headroom)
         elif preload is not None:

@@ -115,6 +115,7 @@ class Session:
         """The sum of the completed shares of the primary part's splits, and when it last changed."""
         self._sent: dict[int, _SentPart] = {}
         self._omitted: set[Attempt] = set()
+        self._needs_memory = False
         self._request_time = self._report_time = -math.inf
 
     @property
@@ -155,9 +156,11 @@ class Session:
             return
         for number in self._running:
             self._engine.stop_part(number)
+        if request is not None:
+            self._engine.set_request(request, reference_blob)
         self._request, self._reference_blob, self._request_time, self._splits = request, reference_blob, now, None
         self._running, self._primary_number, self._sent, self._omitted = {}, None, {}, set()
-        self._report_time = -math.inf
+        self._report_time, self._needs_memory = -math.inf, False
 
     def handle_acknowledgement(self, reply: Acknowledgement | Rejection) -> None:
         if part := self._find_part(reply):
@@ -193,6 +196,7 @@ class Session:
         if self._allocation and not attempts <= {(task.index, task.attempt) for task in self._allocation.tasks}:
             return  # The allocation has changed since the last `advance`, which would have stopped the part.
         summaries = {index: summary for index in result.splits if (summary := progress[index].summary)}
+        summaries = {} if self._request and self._request.is_pilot else summaries  # The leader would ignore them.
         part = Part(
             splits=result.splits,
             is_backup=is_backup,
@@ -238,7 +242,7 @@ class Session:
         repeat_time = min((part.repeat_time for part in self._sent.values()), default=math.inf)
         is_busy = bool(self._running) or repeat_time < math.inf
         interval = self.assignment.report_seconds * (1 if is_busy else _IDLE_REPORT_FACTOR)
-        if is_busy and not self._failures:
+        if is_busy and not (self._failures or self._needs_memory):
             self._report_time = max(self._report_time, self._request_time)
         if now >= self._report_time + interval:
             self._report_time = now
@@ -293,6 +297,8 @@ class Session:
     def _collect_failures(self, tasks: dict[Attempt, Task]) -> None:
         self._failures = {attempt: failure for attempt, failure in self._failures.items() if attempt in tasks}
         progress = self._engine.get_progress() if self._splits else {}
+        if not self._needs_memory and any(item.needs_memory for item in progress.values()):
+            self._needs_memory, self._report_time = True, -math.inf
         for index, attempt in tasks.keys() - self._failures.keys():
             if index in progress and (failure := progress[index].failure):
                 self._failures[index, attempt], self._report_time = replace(failure, attempt=attempt), -math.inf
@@ -340,7 +346,7 @@ class Session:
         if splits != self._splits:
             self._splits = splits
             self._keys |= {task.index: task.key for task in needed.values()}
-            self._engine.set_splits(request, splits)
+            self._engine.set_splits(request, splits, self._allocation.expected_byte_count if self._allocation else 0)
         pending = [attempt for attempt in needed if attempt not in started]
         if primaries := [attempt for attempt in pending if tasks[attempt].role is not TaskRole.BACKUP]:
             unstalled = [attempt for attempt in primaries if attempt not in self._stalled]
@@ -380,5 +386,6 @@ class Session:
             elapsed_seconds=now - self._request_time,
             read_byte_count=read_byte_count - self._first_read_byte_count,
             capacity=capacity,
+            needs_memory=self._needs_memory,
             failures={index: failure for (index, _), failure in self._failures.items()},
         )

@@ -4,11 +4,12 @@ from functools import cached_property
 
 import numpy as np
 
+from detnewton.formats.codec import decode_value
 from detnewton.numerics.leverage import compute_leverages
 from detnewton.numerics.row_block import RowBlock
 from detnewton.optimizer.precision import is_ill_conditioned
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.task import RoundTask
+from detnewton.optimizer.task import Frame
 
 _MAX_FLOAT32_SHIFT = 100.0
 """In deviations from a column's centre. Beyond it, a block's shift may cancel with its stored cells."""
@@ -48,7 +49,5 @@ class Anchor:
         return float(np.linalg.eigvalsh(gram)[-1]) if np.isfinite(gram).all() else np.inf
 
 
-def build_anchor(task: RoundTask, reference: Reference | None) -> Anchor | None:
-    """Return None without a reference, because a sample that ignores leverage diverges."""
-    frame = task.frame or (task.summary_query.frame if task.summary_query else None)
-    return Anchor(task.candidates[0], CurvatureModel(frame, reference)) if frame and reference else None
+def build_anchor(point: np.ndarray, frame: Frame, reference_blob: bytes) -> Anchor:
+    return Anchor(point, CurvatureModel(frame, decode_value(reference_blob, Reference)))

@@ -11,7 +11,7 @@ from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.state import OptimizerState, SummaryPhase
-from detnewton.optimizer.task import RowSource
+from detnewton.optimizer.task import RowSource, Term
 from detnewton.optimizer.update import apply_round
 
 _MIN_ROWS_PER_FEATURE = 500
@@ -44,6 +44,9 @@ class Pilot:
         self._has_converged = False
 
     def add_exchange(self, inputs: RoundInputs) -> None:
+        if not any(response.contribution.terms[Term.WEIGHT] > 0 for response in inputs.responses):
+            self.is_finished = True
+            return
         try:
             update = apply_round(self.state, self.reference, inputs)
         except InputError:  # The other rows may have the missing label, or separate the dependent columns.
