@@ -136,7 +136,6 @@ def describe_rounds(result):
     for entry in result.rounds:
         letter = letters[entry.state.plan.kind]
         prefix = entry.state.summary_phase.source[0] + "-" if entry.state.summary_phase else ""
-        parts.append(
-            f"{prefix}{letter.upper() if entry.state.plan.is_hessian_new else letter}:{entry.update.gap_estimate or 0:.0e}"
-        )
+        letter = letter.upper() if entry.state.plan.is_hessian_new else letter
+        parts.append(f"{prefix}{letter}:{entry.update.gap_estimate or 0:.0e}")
     return " ".join(parts)

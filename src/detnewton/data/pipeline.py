@@ -386,7 +386,7 @@ class SplitPipeline:
             self._on_change()
 
     def _is_streamed_backup(self, split: PipelineSplit) -> bool:
-        """Beside summaries, a backup gets memory as a primary does, because it would otherwise be read in each round."""
+        """Beside summaries, a backup gets memory as a primary does, or else it would be read in each round."""
         return split.source.is_backup and self._compactor is None
 
     def _trim_backup(self, split: PipelineSplit) -> None:

@@ -65,7 +65,7 @@ class Update(Convergence, frozen=True, kw_only=True, eq=False):
     intercept: float
     loss: float | None
     """The exact objective of the accepted point. None if the round's own point is incomplete, or on summaries."""
-    objective_estimate: float
+    objective_estimate: float = 0.0
     """That to which `gap_estimate` is relative, in a round with a step."""
     gap_estimate: float | None
     weights: WeightDiagnostics | None

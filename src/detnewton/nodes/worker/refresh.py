@@ -25,7 +25,7 @@ class SummaryRefresh:
         self._is_started = self._is_stopped = False
 
     def refresh_splits(self) -> None:
-        """Read one split at a time, the stalest first. A failed read ends it, since it has cost that split's summary."""
+        """Read one split at a time, the stalest first. A failed read ends it, since it has cost a summary."""
         pipeline, split_count, first_byte_count = self._pipeline, 0, self._pipeline.read_byte_count
         with self._lock:
             if self._is_started:
