@@ -187,7 +187,9 @@ class SplitHost:
             progress = {}
             for index, state in self._pipeline.get_states().items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
-                progress[index] = SplitProgress(state.completed_share, state.summary, failure, state.is_resident)
+                progress[index] = SplitProgress(
+                    state.completed_share, state.summary, failure, state.is_resident, state.needs_memory
+                )
         failures = self._unlisted | self._evaluation_failures
         progress |= {index: SplitProgress(failure=failure) for index, failure in failures.items()}
         for message in {item.failure.message for item in progress.values() if item.failure} - self._logged_failures:
