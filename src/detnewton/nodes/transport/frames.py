@@ -170,7 +170,10 @@ DownstreamMessage = (
 
 def needs_reference(request: RoundRequest) -> bool:
     """Return whether the blob must precede `request`. The starting round does not use it, so there it follows."""
-    return request.reference_digest is not None and decode_value(request.task, RoundTask).base is not None
+    if request.reference_digest is None:
+        return False
+    task = decode_value(request.task, RoundTask)
+    return task.base is not None or bool(task.summary_query and task.summary_query.frame)
 
 
 def compute_contribution_limit(dimension: int) -> int:
