@@ -44,6 +44,14 @@ def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(se
         raise NoConvergenceError(unscorable_descriptions[0])
 
 
+@pytest.mark.parametrize("seed", range(len(TAGS)))
+def test_summaries_of_every_split_give_the_plain_solvers_optimum(seed):
+    """The comparison also holds each sampled bound against the true gap, whether or not its check has passed."""
+    schedule = "none" if seed % 2 else ABSENCE_SCHEDULES[seed // 2 % len(ABSENCE_SCHEDULES)]
+    for comparison in compare_problem(generate_problem(seed, CANCELLING_TAGS), schedule, memory_share=0.4):
+        assert not comparison.violations, comparison.description
+
+
 LASSO_FAILURES = {
     0: "the optimum has terms of 2e10, which float64 scoring changes by 1e-7",
     15: "the signal is a difference of 20 between timestamps that span 3e13",

@@ -23,6 +23,7 @@ def parse_arguments():
     parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
     parser.add_argument("--workers", nargs="+", choices=["shards", "pool"], default=["shards", "pool"])
     parser.add_argument("--ids", action="store_true", help="train id models")
+    parser.add_argument("--summaries", action="store_true", help="give the workers more rows than fit in memory")
     parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count and kind of workers")
     parser.add_argument("--only", type=int, nargs="+", metavar="INDEX", help="run only these of the clusters")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters that run at a time")
@@ -30,7 +31,7 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids):
+def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids, has_summaries):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
     episodes = prolong_faults(add_backups(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
@@ -44,7 +45,7 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
             trial.cluster.snapshots.write_contents(region_count=1)
         await trial.run_episodes(add_terminations(episodes))
 
-    result = run_trial(directory, run_episodes, **options)
+    result = run_trial(directory, run_episodes, has_summaries=has_summaries, **options)
     if not result.findings.violations:
         shutil.rmtree(directory)
     return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts
@@ -78,7 +79,7 @@ def main():
         for index, replica_count, workers in itertools.product(indices, arguments.replicas, arguments.workers):
             directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
             options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters, arguments.ids)
-            directories[executor.submit(run_cluster, directory, *options)] = directory
+            directories[executor.submit(run_cluster, directory, *options, arguments.summaries)] = directory
         for future in as_completed(directories):
             results.append(future.result())
             findings, injected, *_ = results[-1]

@@ -314,6 +314,8 @@ def _check_coverage(stored, window, findings):
 def _check_step(stored, served_model, findings):
     version = served_model["version"]
     findings.counts[f"{stored.record['summary']['kind']} rounds"] += 1
+    if phase := stored.parent["optimizer"].get("summary_phase"):
+        findings.counts[f"rounds on {phase['source']}"] += 1
     findings.require(stored.record["model"] == served_model, "P5", f"version {version} is not its record's model")
     try:
         errors = compute_id_errors(stored) if "id_step" in stored.record else compute_errors(stored)

@@ -56,6 +56,7 @@ class Cluster:
         self.worker_links = WorkerLinks(self.history, seed)
         self.network = Network(self._find_socket_owner, self.worker_links)
         self.nodes = {}
+        self._worker_config = WorkerConfig(thread_count=1)
         self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + RELAYS}
         self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas}
         create_credentials(
@@ -66,6 +67,11 @@ class Cluster:
             pools={worker.name: worker.site for worker in self.workers.values() if not worker.shard},
         )
         self.operator_token = read_token(directory / "credentials", Role.OPERATOR)
+
+    def exceed_memory(self):
+        """Give the workers far more rows than fit, so that they keep summaries. Call it before `create_nodes`."""
+        self._worker_config, self.snapshots.row_factor = WorkerConfig(thread_count=1, memory_limit=10**6), 4
+        self.snapshots.write_contents()
 
     def get_url(self, name, host=NODE_HOST):
         """By default, the URL bypasses the proxy: clients reach a replica that other nodes cannot."""
@@ -118,7 +124,7 @@ class Cluster:
             coordinators=coordinators,
             relays=relays,
             security=SecurityConfig(directory=str(self.directory / "credentials"), tls=False),
-            worker=WorkerConfig(thread_count=1),
+            worker=self._worker_config,
             snapshots=SnapshotSettings(root=str(self.snapshots.root)),
             training=TrainingSettings(weight="weight", l2=1e-5),
             timing=_TIMING,
@@ -154,11 +160,13 @@ def _plan_pool(directory):
 
 
 @contextlib.asynccontextmanager
-async def open_cluster(directory, replica_count, seed, install_defect=None, has_pool=False):
+async def open_cluster(directory, replica_count, seed, install_defect=None, has_pool=False, has_summaries=False):
     """Start every node. Each first calls `install_defect`, if given. All log to `directory`/nodes.log."""
     loop = asyncio.get_running_loop()
     async with contextlib.AsyncExitStack() as stack:
         cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()), has_pool)
+        if has_summaries:
+            cluster.exceed_memory()
         # The log goes through a pipe, which a full disk does not affect.
         log_reader, log_writer = map(stack.enter_context, CONTEXT.Pipe(duplex=False))
         loop.add_reader(log_reader.fileno(), lambda: cluster.append_log(os.read(log_reader.fileno(), 1 << 16)))

@@ -29,6 +29,8 @@ class Snapshots:
         self._disks = (disks or {}) | {self.root: SHARDS}
         self._content_directory = directory / "contents"
         self.hour_count = 0
+        self.row_factor = 1
+        """Multiplies the rows that `write_contents` writes."""
         self._seed = seed
         self.write_contents()
         for root in self._disks:
@@ -39,7 +41,7 @@ class Snapshots:
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
-                columns = _build_columns(self._seed, hour, index, index % region_count)
+                columns = _build_columns(self._seed, hour, index, index % region_count, self.row_factor)
                 ids = _build_id_columns(self._seed, hour, index, columns["label"]) if has_ids else {}
                 write_columns(path, columns | ids)
 
@@ -70,11 +72,11 @@ def _build_id_columns(seed, hour, shard_index, labels):
     return {"ad": ads, "campaign": ads // 8, "page": pages}
 
 
-def _build_columns(seed, hour, shard_index, region_index):
+def _build_columns(seed, hour, shard_index, region_index, row_factor):
     region_generator = np.random.default_rng((seed, region_index))
     means, scales = region_generator.normal(0, 0.7, _FEATURE_COUNT), region_generator.lognormal(0, 0.6, _FEATURE_COUNT)
     generator = np.random.default_rng((seed, hour, shard_index))
-    row_count = _LARGEST_ROW_COUNT // (shard_index + 1)
+    row_count = row_factor * _LARGEST_ROW_COUNT // (shard_index + 1)
     features = means + scales * generator.standard_normal((row_count, _FEATURE_COUNT))
     coefficients = 0.3 * np.cos(np.arange(_FEATURE_COUNT) + 0.05 * hour)
     labels = generator.random(row_count) < expit(features @ coefficients - 2)
