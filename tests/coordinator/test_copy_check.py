@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog, Window
-from detnewton.formats.fingerprints import combine_fingerprints
+from detnewton.formats.fingerprints import combine_fingerprints, get_byte_count
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.retrain.availability import SplitStatus
@@ -18,20 +18,23 @@ from detnewton.scheduler.messages import (
     Inventory,
     ShardFingerprints,
     SnapshotFingerprints,
+    SplitFailure,
+    WorkerProgress,
     compute_split_key,
 )
 from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.shard_verdict import RootHash
 
 FILE = FileEntry(0, "part", "part.parquet", 100, False, "1", change_time_ns=1)
 COPY = replace(FILE, change_time_ns=2)
-VALID, STALE = "100:valid", "100:stale"
+VALID, STALE = "paged:100:valid", "paged:100:stale"
 TIMING = TimingSettings()
 
 
 class Retrain:
     """A state machine for a snapshot of one file."""
 
-    def __init__(self, root_file=FILE, manifest=None, planner=None, feature_names=("x",)):
+    def __init__(self, root_file=FILE, manifest=None, planner=None, feature_names=("x",), block_list=""):
         shard = ShardExpectation(
             age=0,
             shard=FILE.shard,
@@ -40,7 +43,9 @@ class Retrain:
             is_upper_bound=False,
             file_fingerprints=manifest and {FILE.path: manifest},
         )
-        catalog = Catalog(snapshot="hour", shards=[shard], digest="catalog")
+        catalog = Catalog(
+            snapshot="hour", shards=[shard], digest="catalog", block_lists={manifest: block_list} if block_list else {}
+        )
         window = Window(catalogs=[catalog], feature_names=feature_names and list(feature_names))
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings())
         self.planner, self.now, self.instructions = planner or Planner(), 0.0, []
@@ -63,12 +68,12 @@ class Retrain:
 
     def add_holders(self, **fingerprints):
         for name, fingerprint in fingerprints.items():
-            self.add_worker(name, replace(COPY, byte_count=int(fingerprint.partition(":")[0])))
+            self.add_worker(name, replace(COPY, byte_count=get_byte_count(fingerprint)))
             self.send_report(name, fingerprint)
 
     def set_root_fingerprint(self, fingerprint, error="", is_stalled=False):
         assert Fingerprint([("hour", FILE)]) in self.advance_time()
-        self.machine.set_file_fingerprints({("hour", FILE): (fingerprint, error, is_stalled)})
+        self.machine.set_file_fingerprints({("hour", FILE): RootHash(fingerprint, error, is_stalled)})
 
     def advance_time(self, seconds=1.0):
         """Return every instruction so far."""
@@ -128,7 +133,7 @@ def test_cached_rows_of_a_rejected_copy_are_not_allocated():
 
 
 @pytest.mark.parametrize("root_file", [FILE, None])
-@pytest.mark.parametrize("stale", [STALE, "101:stale"])
+@pytest.mark.parametrize("stale", [STALE, "paged:101:stale"])
 def test_manifest_decides_without_a_read_by_the_leader(root_file, stale):
     retrain = Retrain(root_file, VALID)
     retrain.add_holders(a=stale, b=VALID)
@@ -145,7 +150,7 @@ def test_sampled_fingerprint_rejects_a_copy_but_verifies_none():
     assert retrain.list_readers() == ["b"]
 
 
-@pytest.mark.parametrize("stale", [STALE, "99:stale", "101:stale"])
+@pytest.mark.parametrize("stale", [STALE, "paged:99:stale", "paged:101:stale"])
 def test_different_copies_that_match_a_manifest_without_hashes_are_missing_in_this_retrain_only(stale):
     retrain = Retrain(None)
     retrain.add_holders(a=stale, b=VALID)
@@ -268,7 +273,27 @@ def test_only_reported_copy_is_compared_with_the_roots_file(has_frozen_holder):
         retrain.add_worker("b")
     retrain.set_root_fingerprint(VALID)
     retrain.advance_time(2 * TIMING.straggler_timeout_seconds)
-    assert not retrain.list_tasks() and "worker 'a' differs from the leader's" in retrain.get_error()
+    assert retrain.list_tasks() == ({("b", combine_fingerprints([VALID]))} if has_frozen_holder else set())
+    assert retrain.list_readers() == ["b"] * has_frozen_holder
+    assert has_frozen_holder or "worker 'a' differs from the leader's" in retrain.get_error()
+
+
+@pytest.mark.parametrize("is_report_first", [False, True])
+def test_copy_that_a_load_has_found_stale_is_untried_once_it_is_repaired(is_report_first):
+    retrain = Retrain(manifest=VALID)
+    retrain.add_worker("a")
+    allocation = retrain.list_instructions(Allocate)[0].allocations[0]
+    failure = SplitFailure(message="mismatch", is_input_error=False, attempt=allocation.tasks[0].attempt)
+    progress = WorkerProgress(
+        retrain_id="id", worker="a", request_digest=allocation.request_digest, failures={0: failure}
+    )
+    events = [lambda: retrain.send_report("a", STALE), lambda: retrain.members.handle_message(progress, retrain.now)]
+    for send_event in events if is_report_first else reversed(events):
+        send_event()
+        retrain.advance_time(0.1)
+    assert not retrain.list_readers() and "worker 'a' differs from the manifest's" in retrain.get_error()
+    retrain.send_report("a", VALID)
+    assert retrain.list_readers() == ["a"] and not retrain.members.supervisor.scheduler.readers.is_suspected(0)
 
 
 @pytest.mark.parametrize("fingerprints", [{"a": VALID, "b": STALE}, {"b": STALE}])
@@ -284,15 +309,37 @@ def test_rejected_copy_stays_rejected_in_the_next_retrain(fingerprints):
 
 
 @pytest.mark.parametrize("manifest", [None, VALID])
-@pytest.mark.parametrize("is_unreadable", [False, True])
-def test_copy_without_a_fingerprint_is_not_allocated_until_it_has_one(manifest, is_unreadable):
+@pytest.mark.parametrize("obstacle", ["none", "unreadable", "schema", "input_error"])
+def test_copy_is_allocated_without_a_report_unless_no_load_can_verify_what_it_states(manifest, obstacle):
     retrain = Retrain(manifest=manifest)
-    retrain.add_worker("a")
-    if is_unreadable:
+    retrain.add_worker("a", schema_paths=[FILE.path] * (obstacle == "schema"), is_input_error=obstacle == "input_error")
+    if obstacle == "unreadable":
         retrain.send_report("a", errors={FILE.path: "Input/output error"})
-    retrain.advance_time(2 * TIMING.straggler_timeout_seconds)
-    assert not retrain.list_tasks()
-    retrain.send_report("a", VALID)
     if manifest is None:
+        assert not retrain.list_tasks()
         retrain.set_root_fingerprint(VALID)
+    retrain.advance_time(2 * TIMING.straggler_timeout_seconds)
+    assert bool(retrain.list_tasks()) == (obstacle == "none")
+    retrain.send_report("a", VALID)
     assert retrain.list_tasks() == {("a", combine_fingerprints([VALID]))}
+    assert retrain.list_instructions(Allocate)[0].allocations[0].tasks[0].split.file.fingerprint == VALID
+
+
+def test_footer_verifies_the_feature_names_and_the_task_has_the_block_list():
+    row_region, footer_region = "10:0:1:" + "a" * 16, "0:0:1:" + "b" * 16
+    retrain = Retrain(manifest=VALID, feature_names=None, block_list=f"{row_region} {footer_region}")
+    for name, footer in ("old", "0:0:1:" + "c" * 16), ("new", footer_region):
+        retrain.add_worker(name, feature_names=[name], schema_paths=[FILE.path])
+        retrain.send_report(name, footers={FILE.path: footer})
+        assert bool(retrain.list_tasks()) == (name == "new")
+    assert retrain.list_readers() == ["new"] and b"new" in retrain.members.supervisor.collector.request.columns
+    split = retrain.list_instructions(Allocate)[0].allocations[0].tasks[0].split
+    assert split.file.fingerprint == f"{VALID} {row_region} {footer_region}"
+
+
+def test_sequential_fingerprint_of_a_manifest_is_compared_with_that_kind():
+    retrain = Retrain(manifest="100:a")
+    for name in "a", "b":
+        retrain.add_worker(name)
+        retrain.send_report(name, VALID, sequential_files={FILE.path: f"100:{name}"})
+    assert retrain.list_readers() == ["a"]

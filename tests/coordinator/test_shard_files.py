@@ -25,7 +25,7 @@ def test_unlisted_shard_has_exactly_the_manifests_paths(is_upper_bound):
 @pytest.mark.parametrize("is_marked", [False, True])
 def test_holder_with_a_file_that_the_manifest_lacks_is_not_used_until_it_matches(is_marked):
     retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
-    retrain.set_files("s", CURRENT | {"s/late": "100:f"}, is_marked=is_marked)
+    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"}, is_marked=is_marked)
     assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []}
     assert "s/late" in retrain.machine.get_progress(retrain.now).shard_errors["s"]
     retrain.set_files("s", CURRENT, is_marked=is_marked)
@@ -34,7 +34,7 @@ def test_holder_with_a_file_that_the_manifest_lacks_is_not_used_until_it_matches
 
 def test_late_file_beside_the_manifests_files_is_not_hidden_by_another_holder():
     retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
-    retrain.set_files("s", CURRENT | {"s/late": "100:f"})
+    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"})
     retrain.set_files("standby", CURRENT, is_marked=False)
     assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []}
     assert "s/late" in retrain.machine.get_progress(retrain.now).shard_errors["s"]
@@ -71,31 +71,31 @@ def test_root_that_lacks_a_manifests_file_does_not_list_a_bounded_shard(tmp_path
 
 
 def test_truncated_root_file_does_not_hide_a_copy_that_equals_the_manifest():
-    files = [FileEntry(0, "s", "s/new-0", 7, False, "1", fingerprint="100:a")]
+    files = [FileEntry(0, "s", "s/new-0", 7, False, "1", fingerprint="paged:100:a")]
     retrain = PrivateDiskRetrain(files=files, file_fingerprints=FIRST)
     assert retrain.get_readers() == {"s/new-0": []}
     retrain.set_files("s", FIRST)
     assert retrain.get_readers() == {"s/new-0": ["s"]}
 
 
-MERGED = {"s/old-0": "100:c", "s/merged": "100:f"}
+MERGED = {"s/old-0": "paged:100:c", "s/merged": "paged:100:f"}
 
 
 @pytest.mark.parametrize(
     "listings",
     [
         [MERGED],
-        [{"s/old-0": "100:c"}, MERGED],
+        [{"s/old-0": "paged:100:c"}, MERGED],
         [STALE | MERGED, MERGED],
-        [STALE | CURRENT, CURRENT | {"s/old-1": "100:d"}, CURRENT],
-        [{"s/old-0": "200:f"}],
+        [STALE | CURRENT, CURRENT | {"s/old-1": "paged:100:d"}, CURRENT],
+        [{"s/old-0": "paged:200:f"}],
     ],
     ids=["compaction", "deletion first", "copy first", "gradual replacement", "rewrite"],
 )
 def test_table_never_joins_files_that_replaced_each_other(listings):
     retrain = PrivateDiskRetrain()
     retrain.set_files("s", STALE)
-    retrain.set_files("standby", {"s/old-1": "100:d"}, is_marked=False)
+    retrain.set_files("standby", {"s/old-1": "paged:100:d"}, is_marked=False)
     for listing in listings:
         retrain.advance_time()
         retrain.set_files("s", listing)
@@ -108,7 +108,9 @@ def test_invalid_file_waits_only_for_its_own_shards_copies_until_the_timeout(pen
     retrain.set_files("s", FIRST)
     supervisor = retrain.advance_time()
     retrain.set_files(
-        "standby", {pending_path: "100:a" if pending_path in FIRST else "9900:e"}, report=ShardFingerprints({})
+        "standby",
+        {pending_path: "paged:100:a" if pending_path in FIRST else "paged:9900:e"},
+        report=ShardFingerprints({}),
     )
     retrain.advance_time()
     supervisor.exclusion.split_errors[index := supervisor.table.tables[0].file_splits["s/new-0"][0]] = "invalid"
@@ -125,7 +127,7 @@ def test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders
 
 def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_another_holder():
     retrain = PrivateDiskRetrain(fingerprint="current", is_upper_bound=False)
-    retrain.set_files("s", CURRENT | {"s/late": "100:f"}, shard_fingerprint="late")
+    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"}, shard_fingerprint="late")
     retrain.set_files("standby", CURRENT, is_marked=False, shard_fingerprint="current")
     assert retrain.get_readers() == {}
     assert "s/late" in retrain.machine.get_progress(retrain.now).shard_errors["s"]
@@ -134,7 +136,7 @@ def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_anot
 def test_growing_copy_of_a_shard_with_an_exact_size_is_planned_as_it_ends():
     retrain = PrivateDiskRetrain(is_upper_bound=False)
     for byte_count in range(10, 70, 10):
-        retrain.set_files("s", {"s/0": f"{byte_count}:a"}, is_marked=False)
+        retrain.set_files("s", {"s/0": f"paged:{byte_count}:a"}, is_marked=False)
         assert retrain.get_readers() == {"s/0": ["s"]}
 
 
@@ -144,7 +146,7 @@ def test_slow_listing_of_a_file_that_the_manifest_omits_is_awaited(listing_secon
     retrain.connect_worker("s")
     retrain.set_files("standby", CURRENT, is_marked=False)
     assert retrain.get_readers(listing_seconds) == {"s/new-0": [], "s/new-1": []}
-    retrain.set_files("s", CURRENT | {"s/late": "100:f"})
+    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"})
     assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []} and "s/late" in retrain.get_error()
 
 
@@ -182,6 +184,6 @@ def test_standby_loses_its_tasks_when_a_late_listing_shows_a_file_that_the_manif
     retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
     retrain.set_files("standby", CURRENT)
     assert (standby := retrain.advance_time().scheduler.workers["standby"]).primaries
-    retrain.set_files("s", CURRENT | {"s/late": "100:f"})
+    retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"})
     retrain.advance_time()
     assert not standby.primaries

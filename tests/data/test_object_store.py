@@ -24,6 +24,8 @@ from pyarrow import feather, fs
 from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
 from detnewton.data.chunks import summarize_split
 from detnewton.data.errors import DataUnavailableError, translate_path_errors, translate_read_errors
+from detnewton.data.fingerprint import hash_file
+from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.listing import DataLocation, find_staging_path, list_snapshot_files, measure_row_group
 from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
@@ -31,8 +33,10 @@ from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri
 from detnewton.data.stores import resolve_uri
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
+from detnewton.formats.block_lists import select_regions
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split
+from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.tile_memory import TileMemory
 from tests.support.loading import summarize_shard
@@ -110,7 +114,7 @@ def load_split(*files, features=FEATURES, part=0, part_count=1, max_chunk_bytes=
     chunks = [
         reader.load_chunk(chunk, TileMemory(), 2, lambda _: None) for chunk in reader.read_chunks(max_chunk_bytes)
     ]
-    reader.check_unchanged()
+    reader.source.check_unchanged()
     return summarize_split([summary for _, summary in chunks])
 
 
@@ -370,6 +374,26 @@ def test_few_columns_of_a_remote_file_are_not_divided_by_row_group(bucket):
     assert (
         measure_row_group(remote, DataSettings()) == measure_row_group(local, few_columns) == math.ceil(local.size / 4)
     )
+
+
+@pytest.mark.parametrize(("name", "part_count"), [("a.parquet", 4), ("a.parquet", 1), ("a.arrow", 1), ("a.csv.gz", 1)])
+@pytest.mark.parametrize("features", [FEATURES, ["x0"]])
+def test_remote_split_is_verified_without_a_second_download(bucket, name, part_count, features):
+    local, remote = bucket.write_copies(name, encode_table(name))
+    hashes, byte_counts = hash_file(local), []
+    split = Split(FileEntry(0, "a", name, remote.size, remote.is_splittable), part_count // 2, part_count)
+    fingerprint = f"{hashes.fingerprint} {select_regions(hashes.block_list, split)}"
+    split = msgspec.structs.replace(split, file=msgspec.structs.replace(split.file, fingerprint=fingerprint))
+    source, cache = SplitSource(split, (remote,), SNAPSHOT, 0, False), FingerprintCache(count_bytes=byte_counts.append)
+    verification = SplitVerification(cache, DataLocation(bucket.root_uri), "label", source, copy_digest=0)
+    source = source._replace(verification=verification).count_reads(byte_counts.append).start_reading()
+
+    reader = SplitReader(source, DataSettings(features=tuple(features)), features)
+    for chunk in reader.read_chunks(10**9):
+        reader.load_chunk(chunk, TileMemory(), 2, lambda _share: None)
+    source.verify_reads(lambda: None)
+
+    assert verification.is_passed and sum(byte_counts) <= 1.03 * remote.size / part_count + 2**18
 
 
 def test_concurrent_readers_share_the_request_for_a_footer(bucket):

@@ -9,11 +9,14 @@ import numpy as np
 import pytest
 
 from detnewton.data.cache import SplitCache
+from detnewton.data.fingerprint_cache import FingerprintCache
+from detnewton.data.listing import DataLocation
 from detnewton.data.loading import SplitReader
 from detnewton.data.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
+from detnewton.nodes.worker.verification import SplitVerification
 from tests.support.loading import LoadedRows
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
@@ -103,7 +106,10 @@ def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
     assert next(chunks)[0] == 2
     assert pipeline.is_cached(sources[1], COLUMNS.settings)
 
-    pipeline.allocate_splits({0: sources[0]._replace(verification=lambda: None), 2: sources[2]}, COLUMNS, ["hour"])
+    verification = SplitVerification(
+        FingerprintCache(), DataLocation(str(tmp_path)), "label", sources[0], copy_digest=1
+    )
+    pipeline.allocate_splits({0: sources[0]._replace(verification=verification), 2: sources[2]}, COLUMNS, ["hour"])
 
     with pytest.raises(ScanAbortedError):
         next(chunks)

@@ -88,7 +88,7 @@ def test_file_that_changes_during_its_load_is_unavailable(tmp_path):
     reader = SplitReader(SplitSource(Split(entry), (file,), "hour", 0, False), DataSettings(), ["flag", "index", "w"])
     os.utime(file.path, (0, 0))
     with pytest.raises(DataUnavailableError, match="changed while it was being read"):
-        reader.check_unchanged()
+        reader.source.check_unchanged()
 
 
 def test_size_is_known_as_far_as_the_file_can_be_read(tmp_path):

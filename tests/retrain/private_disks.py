@@ -1,6 +1,7 @@
 """A state machine whose shards are only on the workers' disks, and whose workers' messages a test writes."""
 
 from detnewton.formats.catalog import Catalog, Window
+from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.retrain.instructions import Reply, SaveRegistrations
@@ -10,10 +11,10 @@ from detnewton.scheduler.messages import FingerprintReport, Holding, Inventory, 
 from detnewton.scheduler.planning import Planner
 
 TIMING = TimingSettings()
-CURRENT = {"s/new-0": "100:a", "s/new-1": "100:b"}
-STALE = {"s/old-0": "100:c", "s/old-1": "100:d"}
-FIRST = {"s/new-0": "100:a"}
-LARGE = {"large/0": "9900:e"}
+CURRENT = {"s/new-0": "paged:100:a", "s/new-1": "paged:100:b"}
+STALE = {"s/old-0": "paged:100:c", "s/old-1": "paged:100:d"}
+FIRST = {"s/new-0": "paged:100:a"}
+LARGE = {"large/0": "paged:9900:e"}
 
 
 class PrivateDiskRetrain:
@@ -82,9 +83,7 @@ class PrivateDiskRetrain:
         self, name, fingerprints, is_marked=True, is_repeated=False, report=None, shard_fingerprint="", change_time=0
     ):
         shard, digest = next(iter(fingerprints), "s").partition("/")[0], str((fingerprints, is_marked, change_time))
-        files = [
-            FileEntry(0, shard, path, int(item.partition(":")[0]), False, item) for path, item in fingerprints.items()
-        ]
+        files = [FileEntry(0, shard, path, get_byte_count(item), False, item) for path, item in fingerprints.items()]
         inventory = Inventory(
             retrain_id="id",
             assignment_number=self.machine.assignment.number,

@@ -7,8 +7,8 @@ import pytest
 from detnewton.scheduler.messages import ShardFingerprints
 from tests.retrain.private_disks import CURRENT, FIRST, LARGE, STALE, TIMING, PrivateDiskRetrain
 
-COMPACTED = LARGE | {"large/compacted": "190:f"}
-CORRECTED = CURRENT | {"s/new-1": "100:corrected"}
+COMPACTED = LARGE | {"large/compacted": "paged:190:f"}
+CORRECTED = CURRENT | {"s/new-1": "paged:100:corrected"}
 UNHASHED = ShardFingerprints({})
 BEYOND_TIMEOUTS = 3 * TIMING.straggler_timeout_seconds
 
@@ -200,7 +200,7 @@ def test_no_row_counts_twice_under_random_moves_faults_and_failovers(seed):
     def build_files(name):
         shard = name.removesuffix("+standby")
         rows = "".join(row for row, owner in owners.items() if owner == shard)
-        return {f"{shard}/{path}": f"100:{path}" for path in (rows if seed % 2 else [rows])}
+        return {f"{shard}/{path}": f"paged:100:{path}" for path in (rows if seed % 2 else [rows])}
 
     disks = {name: build_files(name) for name in ("s", "large", "s+standby", "large+standby")}
     for _ in range(150):

@@ -60,7 +60,7 @@ def load_shard(
                 reader.load_chunk(span, memory or TileMemory(), thread_count, lambda _share: None)
                 for span in reader.read_chunks(max_chunk_bytes)
             ]
-            reader.check_unchanged()
+            reader.source.check_unchanged()
             loaded.chunks += [rows for rows, _ in chunks]
             loaded.summaries.append(summarize_split([summary for _, summary in chunks]))
     return loaded

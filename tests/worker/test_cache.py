@@ -42,8 +42,9 @@ async def test_window_reads_only_its_new_snapshot(start_worker, tmp_path, reads)
 
     assert list(reads.counts.values()) == [1] * 5
     assert sorted(leader.inventory.cached_keys) == sorted(task.key for task in leader.tasks if task.age > 0)
+    repeated_byte_count = 3 * (pq.read_metadata(paths[4]).serialized_size + 8)  # Two schema reads, and the page sizes.
     assert leader.get_messages(Submission)[-1].parts[0].read_byte_count == pytest.approx(
-        paths[4].stat().st_size, abs=16
+        paths[4].stat().st_size + repeated_byte_count, abs=16
     )
 
 

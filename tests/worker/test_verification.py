@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.data import fingerprint_cache
-from detnewton.data.fingerprint import compute_file_fingerprint
+from detnewton.data.fingerprint import hash_file
 from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.fingerprints import combine_fingerprints
 from detnewton.formats.splits import Split, SplitSize
@@ -68,7 +68,7 @@ async def test_file_that_is_truncated_while_it_is_loaded_gives_no_size(start_wor
 async def test_cached_rows_are_not_used_under_another_fingerprint(start_worker, tmp_path, paths):
     leader, (entry, file) = start_worker(is_private=True), next(iter(list_files(tmp_path).items()))
     await leader.assign_window("hour")
-    leader.allocate_splits({0: Split(entry)}, fingerprint_digest=combine_fingerprints([compute_file_fingerprint(file)]))
+    leader.allocate_splits({0: Split(entry)}, fingerprint_digest=combine_fingerprints([hash_file(file).fingerprint]))
     await leader.run_round(paths[:1])
 
     for attempt, digest in enumerate((combine_fingerprints([f"{file.size}:0"]), 0)):
@@ -79,19 +79,19 @@ async def test_cached_rows_are_not_used_under_another_fingerprint(start_worker, 
         assert not leader.get_answers()
 
 
-async def test_reader_of_the_root_hashes_only_its_allocated_files_and_sends_no_report(
+async def test_reader_of_the_root_reads_only_a_mismatching_file_again_and_sends_no_report(
     start_worker, tmp_path, paths, monkeypatch
 ):
     leader, files, hashed_paths = start_worker(), list_files(tmp_path), []
 
     def record_path(file, report_progress):
         hashed_paths.append(file.path)
-        return compute_file_fingerprint(file, report_progress)
+        return hash_file(file, report_progress)
 
-    monkeypatch.setattr(fingerprint_cache, "compute_file_fingerprint", record_path)
+    monkeypatch.setattr(fingerprint_cache, "hash_file", record_path)
     await leader.assign_window("hour", change_digests=[compute_site_digests(files, compute_change_digest)])
     (valid, file), (stale, _), *_ = files.items()
-    fingerprint = compute_file_fingerprint(file)
+    fingerprint = hash_file(file).fingerprint
     leader.allocate_splits(
         {i: Split(replace(entry, fingerprint=fingerprint)) for i, entry in enumerate((valid, stale))}
     )
@@ -100,7 +100,7 @@ async def test_reader_of_the_root_hashes_only_its_allocated_files_and_sends_no_r
     await wait_until_async(lambda: leader.collect_failures() and leader.get_answers())
     failure = leader.collect_failures()[1]
     assert failure.is_input_error and failure.size == SplitSize() and "manifest's fingerprint" in failure.message
-    assert leader.list_answered_splits() == [0] and sorted(hashed_paths) == list(map(str, paths[:2]))
+    assert leader.list_answered_splits() == [0] and hashed_paths == [str(paths[1])]
     assert not leader.get_messages(FingerprintReport)
 
 
@@ -109,24 +109,22 @@ async def test_files_in_the_roots_path_are_hashed_when_the_leader_asks(start_wor
     assert (await leader.assign_window("hour")).holdings[0].is_root_path
     leader.worker.handle_rejection(Rejection(reason=RejectionReason.UNVERIFIED_COPIES, worker="worker", detail="hour"))
     shards = await wait_until_async(lambda: get_last_shards(leader))
-    assert shards["shard-0"].files == {
-        paths[0].name: compute_file_fingerprint(next(iter(list_files(tmp_path).values())))
-    }
+    assert shards["shard-0"].files == {paths[0].name: hash_file(next(iter(list_files(tmp_path).values()))).fingerprint}
 
 
 async def test_hung_and_failed_reads_cost_only_their_files_and_are_tried_again(start_worker, paths, reads, monkeypatch):
     def intercept_read(file, report_progress):
         reads.intercept_read(os.path.basename(file.path))
-        return compute_file_fingerprint(file, report_progress)
+        return hash_file(file, report_progress)
 
     def list_hashed_shards():
         return [name for name, item in get_last_shards(leader).items() if item.files]
 
-    monkeypatch.setattr(fingerprint_cache, "compute_file_fingerprint", intercept_read)
+    monkeypatch.setattr(fingerprint_cache, "hash_file", intercept_read)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.2)
     gates, leader = [reads.stall_file(path.name) for path in paths[:4]], start_worker(is_private=True)
     reads.errors[paths[4].name] = OSError(5, "Input/output error")
-    await leader.assign_window("hour")
+    await leader.assign_window("hour", needs_feature_names=False)
 
     await wait_until_async(lambda: list_hashed_shards() == ["shard-5"] and len(get_last_shards(leader)) == len(paths))
     assert "has not answered" in get_last_shards(leader)["shard-0"].errors[paths[0].name]

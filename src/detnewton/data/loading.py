@@ -24,6 +24,7 @@ from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.remote_parquet import read_tail
@@ -69,6 +70,7 @@ _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
+_MAX_PARTIAL_PAGE_COUNT = 16
 _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
 _MAX_EXEMPT_BATCH_SHARE = 0.75
@@ -321,6 +323,11 @@ class SplitReader:
             first_row = segments[0].span.first_row if first_row is None else first_row
             yield (chunk := Chunk(first_row, segments))
             first_row += chunk.row_count
+            for file in self.source.files:  # The fragments beside unselected columns would grow with the split.
+                if file.is_local and file.is_splittable and (hashes := file.observer.page_hashes):
+                    read_missing_pages(
+                        file, hashes, hashes.list_partial_pages()[_MAX_PARTIAL_PAGE_COUNT:], lambda: None
+                    )
 
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
         column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)

@@ -164,6 +164,7 @@ class CoordinatorMetrics:
         self._retrains = self._create_counter("retrains", "Finished retrains.", "state")
         self._rejections = self._create_counter("rejections", "Rejected submissions.", "reason")
         self._contribution_bytes = self._create_counter("contribution_bytes", "Size of accepted contributions.")
+        self._root_read_bytes = self._create_counter("root_read_bytes", "Read from the root to verify workers' copies.")
         self._elections = self._create_counter("elections_won", "Times that this replica became the leader.")
         self._requests = self._create_counter("http_requests", "HTTP requests.", "route", "code")
         self._round_seconds = self._create_histogram("round_stage", "Duration of a stage.", _ROUND_BUCKETS, "stage")
@@ -196,6 +197,9 @@ class CoordinatorMetrics:
 
     def record_rejection(self, reason: RejectionReason) -> None:
         self._rejections.labels(reason).inc()
+
+    def record_root_read(self, byte_count: int) -> None:
+        self._root_read_bytes.inc(byte_count)
 
     def record_certificate_expiry(self, expiry_time: float) -> None:
         """Call it once, with the Unix time for the certificates that this process has loaded."""

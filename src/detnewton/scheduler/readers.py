@@ -56,6 +56,10 @@ class Readers:
 
     def update_worker(self, worker: Worker) -> list[Volume]:
         """Take in the worker's new inventory. Return the volumes that are new."""
+        for index, failures in self.failures.items():
+            # A copy that was rejected after a failed load is untried again if it is repaired.
+            if (cause := failures.causes.get(worker)) and not (cause.is_input_error or self.is_reader(worker, index)):
+                del failures.causes[worker], failures.counts[worker]
         return [volume for age in self._volumes if (volume := self._add_worker(worker, age))]
 
     def get_volumes(self, index: int) -> tuple[Volume, ...]:
@@ -172,14 +176,17 @@ class Readers:
 
     def find_error(self, index: int) -> str | None:
         """Return the most specific error that was reported for the split."""
-        if index in self.failures:
-            return max(self.failures[index].causes.values(), key=lambda cause: cause.is_input_error).message
+        causes = self.failures[index].causes.values() if index in self.failures else ()
+        if (failure := max(causes, key=lambda cause: cause.is_input_error, default=None)) and failure.is_input_error:
+            return failure.message
         age, split = self.table.get_age(index), self.table.records[index].split
         name = self.table.shards[self.table.shard_indices[index]].shard
         for worker in self._workers.values():
             for copy, cause in worker.rejected_copies.get(age, {}).items():
                 if any(copy.path == file.path for file in split.files) if split else copy.shard == name:
                     return cause
+        if failure:
+            return failure.message
         for worker in self._workers.values():
             if worker.inventory is None or worker.has_pending_copies or name not in list_shard_names(worker):
                 continue

@@ -57,7 +57,12 @@ class MachineDriver:
     """Carries out the instructions for the workers, and leaves the others for `take_decision`."""
 
     def __init__(
-        self, hub: Hub, planner: Planner, timing: TimingSettings, count_rejection: Callable[[RejectionReason], None]
+        self,
+        hub: Hub,
+        planner: Planner,
+        timing: TimingSettings,
+        count_rejection: Callable[[RejectionReason], None],
+        count_root_bytes: Callable[[int], None] | None = None,
     ) -> None:
         self.machine: RetrainMachine | None = None
         self.progress: Progress | None = None
@@ -67,6 +72,7 @@ class MachineDriver:
         self._planner = planner
         self._timing = timing
         self._count_rejection = count_rejection
+        self._count_root_bytes = count_root_bytes
         self._events: list[Event] = []
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
@@ -188,7 +194,8 @@ class MachineDriver:
 
     async def _hash_files(self, files: FileWatcher) -> None:
         """A file that cannot be read delays no other, and is read again until it can."""
-        cache, requests = FingerprintCache(), dict[tuple[str, FileEntry], FingerprintRequest]()
+        cache = FingerprintCache(count_bytes=self._count_root_bytes)
+        requests = dict[tuple[str, FileEntry], FingerprintRequest]()
 
         def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], RootHash]:
             requests.update((item, FingerprintRequest((files.locate_file(*item),))) for item in added)

@@ -243,7 +243,9 @@ class Leader:
 
     @contextmanager
     def _use_driver(self, planner: Planner) -> Iterator[MachineDriver]:
-        self._driver = MachineDriver(self.hub, planner, self._config.timing, self._metrics.record_rejection)
+        self._driver = MachineDriver(
+            self.hub, planner, self._config.timing, self._metrics.record_rejection, self._metrics.record_root_read
+        )
         try:
             with defer_full_collections():
                 yield self._driver

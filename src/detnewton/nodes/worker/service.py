@@ -57,6 +57,8 @@ class WorkerService:
         self._session: Session | None = None
         """The last one. It continues if its assignment returns after a lost connection."""
         self._is_assigned = False
+        self._idle_start_byte_count = 0
+        """`SplitPipeline.read_byte_count` at the last change of `_is_assigned`."""
 
     def handle_link_opened(self, link: Link) -> None:
         """Nothing is sent until the hub sends an assignment."""
@@ -65,6 +67,9 @@ class WorkerService:
         """The uplink reports the loss of the assignment by itself."""
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
+        if not self._is_assigned and (byte_count := self._pipeline.read_byte_count - self._idle_start_byte_count):
+            logger.info("read between retrains", extra={"byte_count": byte_count})
+        self._idle_start_byte_count = self._pipeline.read_byte_count
         self._is_assigned, session = assignment is not None, self._session
         if assignment is not None and session is not None and assignment == session.assignment:
             session.handle_new_path(time.monotonic())
