@@ -42,7 +42,7 @@ async def test_window_reads_only_its_new_snapshot(start_worker, tmp_path, reads)
 
     assert list(reads.counts.values()) == [1] * 5
     assert sorted(leader.inventory.cached_keys) == sorted(task.key for task in leader.tasks if task.age > 0)
-    repeated_byte_count = 3 * (pq.read_metadata(paths[4]).serialized_size + 8)  # Two schema reads, and the page sizes.
+    repeated_byte_count = 4 * (pq.read_metadata(paths[4]).serialized_size + 8)  # Thrice to list, once to measure.
     assert leader.get_messages(Submission)[-1].parts[0].read_byte_count == pytest.approx(
         paths[4].stat().st_size + repeated_byte_count, abs=16
     )

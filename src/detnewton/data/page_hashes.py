@@ -62,6 +62,9 @@ class PageHashes:
             is_used[list(self._fragments)] = True
         return _cover_pages(is_used, blocks)
 
+    def is_verifiable(self, start: int, stop: int) -> bool:
+        return _cover_pages(self._build_mask([find_hash_pages(start, stop)]), self._blocks) is not None
+
     def expand_ranges(self, ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:
         """Return the byte ranges that are needed to verify `ranges`."""
         blocks = _cover_pages(self._build_mask(find_hash_pages(*item) for item in ranges), self._blocks)

@@ -49,8 +49,9 @@ def read_tail(file: DataFile) -> bytes:
         lock = _footer_locks.setdefault(file, threading.Lock())
     with lock:
         tail = _read_footer(file)
-    if page_hashes:  # The excess of a predicted footer would add the last row group's block to every split.
-        tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
+    if page_hashes:
+        if not page_hashes.is_verifiable(file.size - len(tail), file.size):  # Its excess belongs to another split.
+            tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
         page_hashes.add_bytes(file.size - len(tail), memoryview(tail))
     return tail
 
