@@ -91,17 +91,17 @@ def read_peak_megabytes():
 
 def throttle_direct_reads(mebibytes_per_second):
     """Emulate a disk that serves one request at a time, and allows no burst after an idle period."""
-    read_buffer, lock, end_times = direct_io._DirectInput.read_buffer, threading.Lock(), [0.0]
+    read_range, lock, end_times = direct_io._DirectInput.read_range, threading.Lock(), [0.0]
 
-    def read_slowly(source, byte_count):
+    def read_slowly(source, start, stop):
         with lock:
-            end_time = max(end_times[0], time.perf_counter()) + byte_count / 2**20 / mebibytes_per_second
+            end_time = max(end_times[0], time.perf_counter()) + (stop - start) / 2**20 / mebibytes_per_second
             end_times[0] = end_time
-        buffer = read_buffer(source, byte_count)
+        buffer = read_range(source, start, stop)
         time.sleep(max(end_time - time.perf_counter(), 0))
         return buffer
 
-    direct_io._DirectInput.read_buffer = read_slowly
+    direct_io._DirectInput.read_range = read_slowly
     pipeline.is_memory_scarce = lambda: True  # The page cache of a machine that streams is too small to help.
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyarrow import feather
 
 from detnewton.data import direct_io, fingerprint
-from detnewton.data.data_file import ObservedInput
+from detnewton.data.data_file import LocalInput
 from detnewton.data.fingerprint import hash_file
 from detnewton.data.listing import DataLocation, list_snapshot_files
 from detnewton.formats.block_lists import select_regions
@@ -119,18 +119,19 @@ async def test_changed_bit_fails_the_split_that_reads_it(start_worker, tmp_path,
 
 @pytest.mark.parametrize("task", [None, b""], ids=["load", "profile"])
 async def test_wrong_read_of_a_correct_file_fails_until_the_storage_recovers(start_worker, tmp_path, monkeypatch, task):
-    (_, entry, hashes), leader, read_range = write_table(tmp_path), start_worker(), ObservedInput.read_range
+    (_, entry, hashes), leader = write_table(tmp_path), start_worker()
+    read_range = LocalInput._read_unobserved_range
 
-    def read_wrong_range(source, position, byte_count):
-        content = bytearray(read_range(source, position, byte_count))
-        if position <= 1000 < position + byte_count:
-            content[1000 - position] ^= 1
-        return pa.py_buffer(content)
+    def read_wrong_range(source, start, stop):
+        content = bytearray(read_range(source, start, stop))
+        if start <= 1000 < stop:
+            content[1000 - start] ^= 1
+        return memoryview(content)
 
     await assign_listed_snapshot(leader, data_settings=DataSettings(missing="mean" if task == b"" else None))
     with monkeypatch.context() as patch:
         patch.setattr(direct_io, "_is_cached", lambda _file: True)
-        patch.setattr(ObservedInput, "read_range", read_wrong_range)
+        patch.setattr(LocalInput, "_read_unobserved_range", read_wrong_range)
         allocate_parts(leader, entry, hashes, is_copy=False)
         leader.send_request(task)
         failure = (await wait_until_async(leader.collect_failures))[0]

@@ -1,6 +1,5 @@
 """One version of one file, and the interface of the stores that hold files."""
 
-import io
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -8,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 import msgspec
 import pyarrow as pa
 
-from detnewton.data.downloads import ByteRange, ReadAhead, download_range
+from detnewton.data.downloads import ByteRange, PositionedInput, ReadAhead, download_range
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.page_hashes import PageHashes, ReadObserver
@@ -113,8 +112,11 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     def open_input(self) -> pa.NativeFile:
         """A remote file is prefetched from start to end. Use `read_blocks` for a part of it."""
         if self.is_local:
-            return pa.PythonFile(ObservedInput(self), "r") if self.observer.is_active else pa.OSFile(self.path)
+            return pa.PythonFile(self.open_local_input(), "r") if self.observer.is_active else pa.OSFile(self.path)
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
+
+    def open_local_input(self) -> "LocalInput":
+        return LocalInput(self)
 
     def open_metadata_input(self) -> pa.NativeFile:
         """Return an input for small reads at scattered offsets. Only adjacent ones share a request."""
@@ -150,31 +152,36 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             raise DataUnavailableError(FILE_CHANGED_MESSAGE)
 
 
-class ObservedInput(io.FileIO):
-    """A local file for `pa.PythonFile`, which calls only `read` and `read_buffer` to get bytes."""
+class LocalInput(PositionedInput):
+    """`read_range` takes one system call, whereas each call through Arrow also releases the GIL."""
 
-    def __init__(self, file: DataFile, opener: Callable[[str, int], int] | None = None) -> None:
-        super().__init__(os.fsdecode(file.path.encode()), opener=opener)
-        self._file = file
+    def __init__(self, file: DataFile, flags: int = 0) -> None:
+        super().__init__(file.size)
+        self._file, self._descriptor = file, -1
+        self._descriptor = os.open(file.path.encode(), os.O_RDONLY | flags)
 
-    def read(self, byte_count: int | None = -1) -> bytes:
-        return bytes(self.read_buffer(self._file.size if byte_count is None or byte_count < 0 else byte_count))
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, -1
+        super().close()
+        if descriptor >= 0:
+            os.close(descriptor)
 
-    def read_buffer(self, byte_count: int) -> pa.Buffer:
-        position = self.tell()
-        buffer = self.read_range(position, max(min(byte_count, self._file.size - position), 0))
-        self.seek(position + len(buffer))
-        self._file.observer.record_read(position, memoryview(buffer))
-        return buffer
+    def read_range(self, start: int, stop: int) -> memoryview:
+        """The result is shorter if the file has been truncated."""
+        content = self._read_unobserved_range(start, stop)
+        self._file.observer.record_read(start, content)
+        return content
 
-    def read_range(self, position: int, byte_count: int) -> pa.Buffer:
+    def _read_unobserved_range(self, start: int, stop: int) -> memoryview:
         """Parquet pages are released once they are decoded, so their buffers are pooled."""
         is_pooled = self._file.format is FileFormat.PARQUET
-        buffer = pa.py_buffer(allocate_buffer(byte_count)) if is_pooled else pa.allocate_buffer(byte_count)
-        content, total_count = memoryview(buffer), 0
-        while total_count < byte_count and (read_count := self.readinto(content[total_count:])):
+        content = allocate_buffer(stop - start).data if is_pooled else memoryview(pa.allocate_buffer(stop - start))
+        total_count = 0
+        while total_count < len(content) and (
+            read_count := os.preadv(self._descriptor, [content[total_count:]], start + total_count)
+        ):
             total_count += read_count
-        return buffer[:total_count]
+        return content[:total_count]
 
 
 def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dict[str, Directory]:

@@ -10,7 +10,7 @@ import random
 import msgspec
 import pyarrow as pa
 
-from detnewton.data.data_file import DataFile, ObservedInput
+from detnewton.data.data_file import DataFile, LocalInput
 from detnewton.numerics.buffers import allocate_buffer
 
 _ALIGNMENT_BYTES = 4096
@@ -24,18 +24,19 @@ class _DirectFile(DataFile, frozen=True):
         return False
 
     def open_input(self) -> pa.NativeFile:
-        return pa.PythonFile(_DirectInput(self, _open_direct), "r")
+        return pa.PythonFile(self.open_local_input(), "r")
+
+    def open_local_input(self) -> LocalInput:
+        return _DirectInput(self, os.O_DIRECT)
 
 
-class _DirectInput(ObservedInput):
-    def read_range(self, position: int, byte_count: int) -> pa.Buffer:
+class _DirectInput(LocalInput):
+    def _read_unobserved_range(self, start: int, stop: int) -> memoryview:
         """The offset, the length and the memory must all be aligned."""
-        skipped_count = position % _ALIGNMENT_BYTES
-        aligned_count = -(-(skipped_count + byte_count) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
-        buffer = allocate_buffer(aligned_count)
-        read_count = os.preadv(self.fileno(), [buffer.data], position - skipped_count)
-        byte_count = max(min(byte_count, read_count - skipped_count), 0)
-        return pa.py_buffer(buffer[skipped_count : skipped_count + byte_count])
+        skipped_count = start % _ALIGNMENT_BYTES
+        buffer = allocate_buffer(-(-(skipped_count + stop - start) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES)
+        read_count = os.preadv(self._descriptor, [buffer.data], start - skipped_count)
+        return buffer.data[skipped_count:read_count][: stop - start]
 
 
 def bypass_page_cache(file: DataFile) -> DataFile:
@@ -45,7 +46,7 @@ def bypass_page_cache(file: DataFile) -> DataFile:
     try:
         if _is_cached(file):
             return file
-        with _DirectInput(file, _open_direct) as source:
+        with _DirectInput(file.hash_reads(None), os.O_DIRECT) as source:
             source.read_range(0, 1)
     except OSError:
         return file
@@ -62,7 +63,3 @@ def _is_cached(file: DataFile) -> bool:
         except BlockingIOError:
             return False
     return True
-
-
-def _open_direct(path: str, flags: int) -> int:
-    return os.open(path, flags | os.O_DIRECT)

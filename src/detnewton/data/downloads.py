@@ -5,6 +5,7 @@ import io
 import itertools
 import threading
 import weakref
+from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
@@ -249,9 +250,14 @@ class ReadAhead:
         return True
 
 
-class _Input(io.RawIOBase):
-    def __init__(self, read_ahead: ReadAhead) -> None:
-        self._read_ahead, self._size, self._position = read_ahead, read_ahead.file.size, 0
+class PositionedInput(io.RawIOBase):
+    """Adapts `read_range` to `pa.PythonFile`."""
+
+    def __init__(self, size: int) -> None:
+        self._size, self._position = size, 0
+
+    @abstractmethod
+    def read_range(self, start: int, stop: int) -> memoryview: ...
 
     def readable(self) -> bool:
         return True
@@ -260,18 +266,32 @@ class _Input(io.RawIOBase):
         return self._position
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = offset + (0, self._position, self._size)[whence]
+        if (position := offset + (0, self._position, self._size)[whence]) < 0:
+            raise ValueError(f"cannot seek to the negative position={position}")
+        self._position = position
         return self._position
 
     def read(self, byte_count: int = -1) -> bytes:
         return bytes(self.read_buffer(self._size if byte_count < 0 else byte_count))
 
     def read_buffer(self, byte_count: int) -> memoryview:
-        """Arrow prefers this method to `read`. It copies only a range that spans several responses."""
-        stop, parts = min(self._position + byte_count, self._size), []
-        while self._position < stop:
-            parts.append(self._read_ahead.read_prefix(self._position, stop))
-            self._position += len(parts[-1])
+        """Arrow prefers this method to `read`."""
+        content = self.read_range(self._position, max(min(self._position + byte_count, self._size), self._position))
+        self._position += len(content)
+        return content
+
+
+class _Input(PositionedInput):
+    def __init__(self, read_ahead: ReadAhead) -> None:
+        super().__init__(read_ahead.file.size)
+        self._read_ahead = read_ahead
+
+    def read_range(self, start: int, stop: int) -> memoryview:
+        """Only a range that spans several responses is copied."""
+        parts = []
+        while start < stop:
+            parts.append(self._read_ahead.read_prefix(start, stop))
+            start += len(parts[-1])
         if len(parts) <= 1:
             return parts[0] if parts else memoryview(b"")
         return np.concatenate(parts, out=allocate_buffer(sum(map(len, parts)))).data

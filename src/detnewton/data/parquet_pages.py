@@ -12,9 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.data_file import DataFile
+from detnewton.data.data_file import DataFile, LocalInput
 from detnewton.data.downloads import ByteRange
-from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
 
@@ -208,7 +207,8 @@ class SpanPages:
         is_merged = starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], max_gap)
         bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
         starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
-        with self.open_input() as source:
+        file = self.layout.file
+        with file.open_local_input() if file.is_local else self.open_input() as source:
             buffers = list(map(self._read_range, itertools.repeat(source), starts.tolist(), stops.tolist()))
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
@@ -256,12 +256,11 @@ class SpanPages:
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
                 yield reader, batch.column(name)
 
-    def _read_range(self, source: pa.NativeFile, start: int, stop: int) -> pa.Buffer:
-        source.seek(start)
-        if isinstance(source, pa.OSFile):
-            content = allocate_buffer(stop - start)
-            buffer = pa.py_buffer(content[: source.readinto(content)])
+    def _read_range(self, source: pa.NativeFile | LocalInput, start: int, stop: int) -> pa.Buffer:
+        if isinstance(source, LocalInput):
+            buffer = pa.py_buffer(source.read_range(start, stop))
         else:
+            source.seek(start)
             buffer = source.read_buffer(stop - start)
         if len(buffer) != stop - start:
             raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")

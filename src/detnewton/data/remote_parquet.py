@@ -72,10 +72,9 @@ def _align_offset(offset: int) -> int:
 
 def _read_local_tail(file: DataFile) -> bytes:
     """Arrow would read the last 64 KiB, whatever the footer's size."""
-    with file.open_input() as source:
-        trailer: bytes = source.read_at(_TRAILER_BYTES, max(file.size - _TRAILER_BYTES, 0))
-        footer_size = measure_footer(file, trailer)
-        return bytes(source.read_at(footer_size - len(trailer), file.size - footer_size)) + trailer
+    with file.open_local_input() as source:
+        trailer = bytes(source.read_range(start := max(file.size - _TRAILER_BYTES, 0), file.size))
+        return b"".join([source.read_range(file.size - measure_footer(file, trailer), start), trailer])
 
 
 @lru_cache(maxsize=16)
