@@ -49,8 +49,9 @@ def read_tail(file: DataFile) -> bytes:
         lock = _footer_locks.setdefault(file, threading.Lock())
     with lock:
         tail = _read_footer(file)
-    if page_hashes:  # The excess of a predicted footer would add the last row group's block to every split.
-        tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
+    if page_hashes:
+        if not page_hashes.is_verifiable(file.size - len(tail), file.size):  # Its excess belongs to another split.
+            tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
         page_hashes.add_bytes(file.size - len(tail), memoryview(tail))
     return tail
 
@@ -71,10 +72,9 @@ def _align_offset(offset: int) -> int:
 
 def _read_local_tail(file: DataFile) -> bytes:
     """Arrow would read the last 64 KiB, whatever the footer's size."""
-    with file.open_input() as source:
-        trailer: bytes = source.read_at(_TRAILER_BYTES, max(file.size - _TRAILER_BYTES, 0))
-        footer_size = measure_footer(file, trailer)
-        return bytes(source.read_at(footer_size - len(trailer), file.size - footer_size)) + trailer
+    with file.open_local_input() as source:
+        trailer = bytes(source.read_range(start := max(file.size - _TRAILER_BYTES, 0), file.size))
+        return b"".join([source.read_range(file.size - measure_footer(file, trailer), start), trailer])
 
 
 @lru_cache(maxsize=16)
