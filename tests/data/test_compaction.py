@@ -85,17 +85,18 @@ def test_held_rows_are_not_evicted_while_the_leader_decides(sources):
     roomy = SplitPipeline(10**9, 2, lambda: None)
     roomy.allocate_splits(sources, COLUMNS, ["hour"])
     scan_splits(roomy, sources)
-    assert pipeline.read_byte_count == pytest.approx(roomy.read_byte_count, rel=0.01)
+    assert pipeline.read_byte_count == pytest.approx(roomy.read_byte_count, rel=0.2), "some first pages are probed"
 
 
 def test_preload_and_undecided_scan_keep_the_summaries_of_older_snapshots(pipeline, sources):
+    summarized = pipeline.list_stale_splits(np.zeros(9), 0)
     pipeline.set_policy(MemoryPolicy.STREAM)
     preloaded = {-index: sources[index]._replace(snapshot="next") for index in range(20, 40)}
     pipeline.allocate_splits(preloaded, COLUMNS, ["next", "hour"])
     wait_until(lambda: not pipeline.list_loading_sources())
     pipeline.set_policy(MemoryPolicy.HOLD)
-    pipeline.allocate_splits({index: sources[index] for index in range(10)}, COLUMNS, ["next", "hour"])
-    scan = pipeline.start_scan(range(10))
+    pipeline.allocate_splits({index: sources[index] for index in summarized}, COLUMNS, ["next", "hour"])
+    scan = pipeline.start_scan(summarized)
     assert any(state.needs_memory for state in pipeline.get_states().values())
     pipeline.stop_scan(scan)
 

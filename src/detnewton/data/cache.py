@@ -6,17 +6,22 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import pyarrow as pa
+
 from detnewton.data.chunks import ChunkSummary
 from detnewton.data.loading import SplitSource, Verification
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
+from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.summaries.rows import SummarizedRows
+
+_MAX_UNTRIMMED_BYTES = 16 * 2**20
 
 FileKey = tuple[str, int, str, int, int]
 
@@ -116,6 +121,8 @@ class SplitCache:
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
+        self._untrimmed_byte_count = 0
+        """About what summaries, and the chunks that they replaced, have freed on the heap since it was trimmed."""
         self._splits: dict[SplitKey, CachedSplit] = {}
         """From the least to the most recently allocated."""
         self._windows: dict[str, tuple[DataSettings, Collection[str]]] = {}
@@ -160,8 +167,10 @@ class SplitCache:
             if cached.snapshot not in snapshots:
                 (self._idle if self._is_in_window(cached) else self._expired).append(cached)
 
-    def count_idle_summary_bytes(self) -> int:
-        return sum(rows.byte_count for cached in self._idle for rows in cached.find_summarized_chunks().values())
+    def count_protected_bytes(self) -> int:
+        """Return those of the unallocated splits in a window if they include summaries, and otherwise 0."""
+        has_summaries = any(cached.find_summarized_chunks() for cached in self._idle)
+        return sum(cached.byte_count for cached in self._idle) if has_summaries else 0
 
     def _is_in_window(self, cached: CachedSplit) -> bool:
         windows = self._windows.values()
@@ -178,6 +187,9 @@ class SplitCache:
 
     def reserve_bytes(self, row_byte_count: int, buffer_byte_count: int) -> None:
         """Only rows take spare pages, so buffers displace some."""
+        if self._untrimmed_byte_count > _MAX_UNTRIMMED_BYTES:
+            self._untrimmed_byte_count = 0
+            trim_heap()
         self.used_byte_count += buffer_byte_count
         self.memory.limit_spare_bytes(max(self.memory_limit - self.used_byte_count, 0))
         self.used_byte_count += row_byte_count
@@ -190,7 +202,16 @@ class SplitCache:
     def add_chunk(self, cached: CachedSplit, index: int, rows: SplitRows) -> None:
         cached.chunks[index] = rows
         self.used_byte_count += rows.byte_count
-        weakref.finalize(rows.slices[0].block.tiles.base, self.release_bytes, rows.byte_count).atexit = False
+        release = self.release_bytes
+        if isinstance(rows, SummarizedRows):
+            release = self._release_summary
+            self._untrimmed_byte_count += rows.row_count * count_row_bytes(0)
+        weakref.finalize(rows.slices[0].block.tiles.base, release, rows.byte_count).atexit = False
+
+    def _release_summary(self, byte_count: int) -> None:
+        with self.condition:
+            self._untrimmed_byte_count += byte_count
+            self.release_bytes(byte_count)
 
     def _recycle_chunk(self) -> bool:
         """A split outside every window gives up its pages even below the limit, because new ones are slow."""
@@ -205,3 +226,9 @@ class SplitCache:
             splits[-1].chunks.popitem()
         if not splits[-1].chunks:
             self.forget_split(splits.pop())
+
+
+def trim_heap() -> None:
+    """Parsers, vector columns and summaries use the heap, whose arenas each keep their peak size."""
+    pa.default_memory_pool().release_unused()
+    pa.system_memory_pool().release_unused()

@@ -17,7 +17,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
+from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key, trim_heap
 from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
 from detnewton.data.columns import get_role_columns
 from detnewton.data.compaction import Compactor
@@ -263,7 +263,7 @@ class SplitPipeline:
         try:
             yield
         finally:
-            _trim_heap()
+            trim_heap()
             with self._condition:
                 self._other_buffer_byte_count -= byte_count
                 self._cache.release_bytes(byte_count)
@@ -466,7 +466,7 @@ class SplitPipeline:
             if is_decoding:
                 failure = LoadFailure(*source.attribute_failure(reader.explain_error(error), reader.measure_size()))
         if cached.batch_byte_count:
-            _trim_heap()  # The last batch is freed after its last chunk.
+            trim_heap()  # The last batch is freed after its last chunk.
         with self._condition:
             del self._loads[cached]
             self._cache.release_bytes(load.parser_byte_count)
@@ -516,8 +516,12 @@ class SplitPipeline:
     def _list_unprobed_reads(self) -> list[tuple[int, bool]]:
         """Return the reads for `needs_full_probe`. Chunks count as stalled, because they can fill the whole limit."""
         reads = _list_reads(load for load in self._loads.values() if load.has_passed_checks)
-        chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads.values())
+        chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads.values()) * self._needs_chunk_probes()
         return [*reads, (self._other_buffer_byte_count + chunk_byte_count, True)]
+
+    def _needs_chunk_probes(self) -> bool:
+        """Summaries can make room for hung chunks, so their one read is not doubled by probes until a load has hung."""
+        return self._compactor is None or any(load.is_stalled for load in self._loads.values())
 
     def _load_split(self, load: _Load, reader: SplitReader) -> None:
         cached, chunk_count = load.cached, 0
@@ -569,6 +573,7 @@ class SplitPipeline:
             spans = [item.span for item in chunk.segments if is_first_read]
             pages = [s.pages for s in spans if s.pages and (index == 0 or s.first_row == s.pages.first_row)]
             needs_probe = needs_full_probe(byte_count, self._list_unprobed_reads(), self._row_capacity)
+            needs_probe &= self._needs_chunk_probes()
             load.unprobed_byte_count = byte_count if pages and not needs_probe else 0
         for span_pages in pages if needs_probe else ():
             probe_pages(span_pages, partial(self._record_progress, load, 0, 0.0))
@@ -583,7 +588,7 @@ class SplitPipeline:
             result = reader.load_chunk(chunk, self._cache.memory, thread_count, report_progress)
         finally:
             if chunk.peak_byte_count > row_bytes or not all(segment.span.pages for segment in chunk.segments):
-                _trim_heap()
+                trim_heap()
             with self._condition:
                 load.reserved_byte_count = load.buffer_byte_count = load.unprobed_byte_count = 0
                 load.cached.decoded_row_count = 0.0
@@ -663,7 +668,7 @@ class SplitPipeline:
                 self._on_change()
             return False
         # A preload must not evict the summaries of older snapshots, which each stand for many times their size.
-        if not split.scan and excess + self._cache.count_idle_summary_bytes() * (self._compactor is None) > 0:
+        if not split.scan and excess + self._cache.count_protected_bytes() * (self._policy is MemoryPolicy.STREAM) > 0:
             for other in splits:
                 other.is_deferred |= other.priority >= split.priority
             raise _LoadCancelledError
@@ -773,9 +778,3 @@ def _evict_chunks(splits: Iterable[PipelineSplit], byte_count: float) -> float:
             if (byte_count := byte_count - split.evict_chunk(index)) <= 0:
                 return byte_count
     return byte_count
-
-
-def _trim_heap() -> None:
-    """Parsers and vector columns use the heap, whose arenas each keep their peak size."""
-    pa.default_memory_pool().release_unused()
-    pa.system_memory_pool().release_unused()

@@ -39,6 +39,10 @@ class Basis(msgspec.Struct, frozen=True, eq=False):
         transform[:-1, -1] = (self.origins - self.centers) / self.scales
         return transform
 
+    def adopt_gradients(self, gradients: np.ndarray, source: "Basis") -> np.ndarray:
+        """Return the columns of `gradients`, which have the origins of `source`, with these origins."""
+        return np.asarray(gradients + np.outer(np.append(source.origins - self.origins, 0.0), gradients[-1]))
+
     def subtract_points(self, point: np.ndarray, other: np.ndarray) -> np.ndarray:
         """Return the step that leads from `other` to `point`."""
         intercept_change = self._compute_intercept(np.append(point, -other))

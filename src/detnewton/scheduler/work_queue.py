@@ -15,6 +15,7 @@ from detnewton.scheduler.workers import Worker
 
 _CANDIDATE_COUNT = 16
 """A worker chooses among this many of its next splits."""
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 _FIRST_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.02, 1.0
 
 
@@ -29,11 +30,11 @@ class WorkQueue:
         self._retry_times: dict[int, float] = {}
 
     def add_splits(self, indices: Iterable[int]) -> None:
-        """They are dealt in path order, so that each worker gets a cross-section.
+        """They are dealt so that each worker gets a cross-section of the paths, and all workers start with one.
 
         First come those without a second copy, and those of twice the median size or a quarter of a worker's share.
         """
-        if not (indices := sorted(indices, reverse=True)):
+        if not (indices := _interleave_splits(sorted(indices), len(self._workers))[::-1]):
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.is_queued[indices] = True
@@ -94,6 +95,18 @@ class WorkQueue:
     def deal_splits(self, outstanding: dict[Worker, float], limit: float) -> dict[int, Worker]:
         """Remove and return splits, until each worker has `limit` bytes outstanding for each thread."""
         return _Deal(self, self._readers, outstanding).run(limit)
+
+
+def _interleave_splits(indices: list[int], worker_count: int) -> list[int]:
+    """Return the order of a Latin square: in turn, the workers each get one split of every run of `worker_count`.
+
+    They start with different runs, and continue with distant ones, because the pilot fits the splits that load first.
+    """
+    worker_count = max(worker_count, 1)
+    run_count = max(math.ceil(len(indices) / worker_count), 1)
+    runs, positions = np.divmod(np.arange(len(indices)), worker_count)
+    turns = (runs - positions * run_count // worker_count) % run_count
+    return [indices[position] for position in np.lexsort([positions, turns * _GOLDEN_RATIO % 1]).tolist()]
 
 
 class _Deal:

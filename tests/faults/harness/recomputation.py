@@ -4,6 +4,7 @@ This module and `replayed_points` were written from docs/method.md alone, and us
 """
 
 import decimal
+import math
 from decimal import Decimal
 from functools import cached_property
 
@@ -83,18 +84,14 @@ class _Replay:
     def compute_checkpoint_error(self):
         """The next round reads its points and pairs from the checkpoint, so each must be one that was replayed."""
         state, errors = self._stored.result["optimizer"], [0.0]
-        known_points = [*map(Point.decode, filter(None, [self._points.state["accepted"]])), *self._points.chain]
-        points = {point.round_number: point for point in known_points}
+        parent = self._points.state
+        chain = [*map(Point.decode, filter(None, [parent["accepted"]])), *self._points.chain]
+        known_points = list({point.round_number: point for point in chain}.values())
+        known_points += map(Point.decode, filter(None, [parent.get("summary_phase", {}).get("exact_point")]))
         for point in map(Point.decode, filter(None, [state["accepted"], *state["points"]])):
-            expected = points[point.round_number]
-            assert point.sums.keys() == expected.sums.keys(), f"point {point.round_number} has other groups"
-            errors.append(compute_relative_error(point.coefficients, expected.coefficients))
-            errors += [
-                compute_relative_error(_drop_maximum(point.sums[g]), _drop_maximum(expected.sums[g]))
-                for g in point.sums
-            ]
-            if point.change is not None:
-                errors.append(compute_relative_error(point.change, expected.change))
+            # A round on summaries measures its base's loss again, whereas `exact_point` keeps the first one.
+            copies = (item for item in known_points if item.round_number == point.round_number)
+            errors.append(min((_compare_points(point, expected) for expected in copies), default=math.inf))
         for pair, expected in zip(map(Pair.decode, state["pairs"][::-1]), self._points.pairs[::-1], strict=False):
             errors.append(compute_relative_error(pair.step, expected.step))
             errors += [
@@ -272,3 +269,13 @@ def _apply_lbfgs(pairs, initial_scale, vector):
     projection = step @ vector / (step @ change)
     result = _apply_lbfgs(pairs[:-1], initial_scale, vector - projection * change)
     return result + step * (projection - change @ result / (step @ change))
+
+
+def _compare_points(point, expected):
+    if point.sums.keys() != expected.sums.keys():
+        return math.inf
+    pairs = [(_drop_maximum(point.sums[group]), _drop_maximum(expected.sums[group])) for group in point.sums]
+    pairs += [(point.coefficients, expected.coefficients)] + [(point.change, expected.change)] * (
+        point.change is not None
+    )
+    return max(compute_relative_error(*pair) for pair in pairs)

@@ -73,6 +73,9 @@ class ReplayedPoints:
             self.chain = [Point.decode(self.state["accepted"])]
         self._absent_splits = set(record["inputs"]["absent_splits"])
         self._add_owed_terms()
+        is_on_summaries = self.task.get("summary_query", {}).get("source") == "summaries"
+        if is_on_summaries and self.task["frame"] and self.state["plan"]["lengths"] and not self._absent_splits:
+            self._replace_base_losses()
         if self.decision["candidate"] is not None:
             self._append_candidate(self.decision["candidate"], record["summary"]["round_number"])
 
@@ -127,6 +130,11 @@ class ReplayedPoints:
                 if not response.splits.isdisjoint(missing_splits):
                     point.sums[response.group] = point.sums.get(response.group, 0) + next(terms)
         assert all(next(terms, None) is None for terms in owed_terms), "a response has a term that it does not owe"
+
+    def _replace_base_losses(self):
+        weight, loss = sum(response.terms[len(self.task["candidates"])][:2] for response in self.responses)
+        for term in self.chain[-1].sums.values():
+            term[1] = term[0] * loss / weight
 
     def _append_candidate(self, index, round_number):
         candidate, base = self.task["candidates"][index], self.task["base"]

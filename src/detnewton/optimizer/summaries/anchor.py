@@ -42,9 +42,7 @@ class Anchor:
 
     def bound_leverage_ratio(self, model: CurvatureModel) -> float:
         """Return the largest factor by which a row's leverage in `model` can exceed that in this anchor."""
-        coloring = self._coloring.copy()
-        coloring[:-1] += np.outer(self._basis.origins - model.frame.basis.origins, coloring[-1])
-        conversion = model.compute_whitening() @ coloring
+        conversion = model.compute_whitening() @ model.frame.basis.adopt_gradients(self._coloring, self._basis)
         gram = conversion @ conversion.T
         return float(np.linalg.eigvalsh(gram)[-1]) if np.isfinite(gram).all() else np.inf
 

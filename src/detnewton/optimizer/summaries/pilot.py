@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import Curvature
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.responses import RoundInputs
@@ -41,7 +42,7 @@ class Pilot:
             snapshot_query=UNSET,
             summary_phase=SummaryPhase(source=RowSource.PILOT, anchor=start.plan.candidates[0]),
         )
-        self._has_converged = False
+        self._has_converged = self._has_carried_reference = False
 
     def add_exchange(self, inputs: RoundInputs) -> None:
         if not any(response.contribution.terms[Term.WEIGHT] > 0 for response in inputs.responses):
@@ -52,6 +53,7 @@ class Pilot:
         except InputError:  # The other rows may have the missing label, or separate the dependent columns.
             self.is_finished = True
             return
+        self._has_carried_reference |= self.state.round_count == 0 and update.reference is not None
         has_own_hessian = self.state.plan.is_hessian_new and not self.state.plan.is_coarse
         self.state, self.reference = update.state, update.reference
         decrease = (update.gap_estimate or 0.0) * update.objective_estimate
@@ -66,12 +68,10 @@ class Pilot:
         if frame is None or reference is None:
             frame, reference = None, self._start_reference
         elif self._has_converged:
-            step, length = frame.basis.subtract_points(self.state.plan.candidates[0], point), 1.0
-            if start.is_warm:  # James and Stein's estimator: only what exceeds the pilot's noise is drift.
-                model = CurvatureModel(frame, reference)
-                decrease = float(np.square(model.convert_step(step) @ model.solver.factor).sum()) / 2
-                length = 1 - self._noise / max(decrease, self._noise)
-            point = frame.basis.add_step(point, length * step)
+            step = frame.basis.subtract_points(self.state.plan.candidates[0], point)
+            if start.is_warm and self.state.is_warm:
+                step, reference = self._shrink_step(CurvatureModel(frame, reference), step)
+            point = frame.basis.add_step(point, step)
             start = replace(start, is_warm=True, has_carried_state=True)
         return replace(
             start,
@@ -79,3 +79,27 @@ class Pilot:
             reference_digest=compute_digest(encode_value(reference)) if reference else None,
             summary_phase=SummaryPhase(source=RowSource.SUMMARIES, anchor=point, frame=frame),
         ), reference
+
+    def _shrink_step(self, model: CurvatureModel, step: np.ndarray) -> tuple[np.ndarray, Reference | None]:
+        """Return the part of the pilot's `step` from the warm start that is drift, and the reference for round 1.
+
+        As in James and Stein's estimator, drift is what exceeds the pilot's noise. With the last retrain's Hessian as
+        the prior, a column that the pilot's rows lack keeps its coefficient and its curvature.
+        """
+        hessian, move = model.solver.matrix, model.convert_step(step)
+        prior = hessian
+        if previous := self._start_reference if self._has_carried_reference else None:
+            prior = _convert_hessian(previous, model)
+            model = model.replace_hessians({g: pack_symmetric((h + prior) / 2) for g, h in model.hessians.items()})
+        drift_share = 1 - self._noise / max(move @ hessian @ move / 2, self._noise)
+        solver = CholeskySolver(drift_share * hessian + (1 - drift_share) * (prior + model.penalty))
+        return model.restore_step(solver.solve(drift_share * hessian @ move)), model.reference
+
+
+def _convert_hessian(reference: Reference, model: CurvatureModel) -> np.ndarray:
+    """Return the mean of the groups' Hessians of `reference`, in the basis of `model`."""
+    shares = dict.fromkeys(reference.hessians, 1 / len(reference.hessians))
+    old = CurvatureModel(replace(model.frame, basis=reference.basis, group_shares=shares), reference)
+    conversion = old.restore_gradient(np.eye(model.dimension))
+    conversion = model.transform @ model.frame.basis.adopt_gradients(conversion, reference.basis)
+    return np.asarray(conversion @ old.loss_hessian @ conversion.T)
