@@ -68,13 +68,14 @@ def test_leverages_and_row_limits_bound_every_row(chunk):
     rows, design, model, anchor = chunk
     centered = design - np.append(model.frame.basis.origins, 0)
     leverages = np.square(centered @ model.compute_whitening().T).sum(axis=1)
-    ratios = Anchor(anchor, model).compute_leverages(rows.slices[0].block)[: len(design)] / leverages
+    whitening = Anchor(anchor, model).get_whitening(rows.slices[0].block)
+    ratios = whitening.compute_leverages(rows.slices[0].block)[: len(design)] / leverages
     assert 1 <= ratios.min() <= ratios.max() < 1.1
 
     summary, point = summarize_chunk(chunk, 0, 0.1), anchor + np.array([0, 0.1, 0.05, -0.05, 0.02])
     part, limits = summary.check_slice, summary.bound_rows(point)
     is_uncertain = (part.block.sampling_rates < 1) & (part.block.weights > 0)
-    leverages = Anchor(anchor, model).compute_leverages(part.block)
+    leverages = whitening.compute_leverages(part.block)
     probabilities = expit(part.evaluate_points([point])[0].margins)
     slopes = part.block.weights * np.abs(probabilities - expit(part.anchor_margins)) * np.sqrt(leverages)
     curvatures = part.block.weights * probabilities * (1 - probabilities) * leverages

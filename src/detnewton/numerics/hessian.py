@@ -41,6 +41,13 @@ class SliceHessian(NamedTuple):
     """The weight times curvature with which each of those rows entered `matrix`."""
 
 
+def compute_curvatures(margins: np.ndarray, weights: np.ndarray) -> np.ndarray:
+    """Return each row's weight times the second derivative of its loss."""
+    curvatures = np.empty(len(weights))
+    call_kernel("compute_curvatures", margins, weights, curvatures)
+    return curvatures
+
+
 @cache
 def _draw_sketch(dimension: int) -> np.ndarray:
     if dimension <= _SKETCH_ROW_COUNT:
@@ -80,8 +87,7 @@ class HessianBuilder:
     @np.errstate(over="ignore", invalid="ignore")
     def compute_hessian(self, block: RowBlock, margins: np.ndarray, moments: ColumnMoments) -> SliceHessian:
         """`moments` are those of the block's split."""
-        curvatures = np.empty(len(block.weights))
-        call_kernel("compute_curvatures", margins, block.weights, curvatures)
+        curvatures = compute_curvatures(margins, block.weights)
         factors, inflation = self._sample_rows(block, curvatures, moments)
         unit = float(factors.max())
         is_used = factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None)

@@ -76,6 +76,8 @@ class SamplingField(enum.IntEnum):
     """These three are the `RowLimits`."""
     SAMPLED_LOSS = 4
     """The most by which the samples raise the loss above its tangent at the anchors, which is a lower bound."""
+    SLOPE_ROUNDING = 5
+    """What the rounding of second-order summaries can add to the summed slope."""
 
 
 class RowSource(enum.StrEnum):

@@ -538,6 +538,7 @@ class _RoundUpdate:
         failure = None if is_final else find_failure(state, self._model, loss)
         if failure and state.has_carried_state and self._task.row_source is not RowSource.PILOT:
             state, failure = start.discard_carried_state(state, loss), None
+        is_exact = not self._responses.inputs.absent_splits and self._task.row_source in (None, RowSource.FILES)
         return Update(
             **msgspec.structs.asdict(result or Convergence()),
             state=state,
@@ -546,7 +547,7 @@ class _RoundUpdate:
             step=StepRecord(frame=self._frame, decision=self._decision, step=self._step),
             coefficients=point[:-1],
             intercept=float(point[-1]),
-            loss=None if (self._responses.inputs.absent_splits or self._is_approximate) and not is_final else loss,
+            loss=loss if is_final or is_exact else None,
             objective_estimate=self._objective_estimate,
             gap_estimate=self._gap_estimate,
             weights=self._diagnostics,

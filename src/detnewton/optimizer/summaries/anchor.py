@@ -5,8 +5,8 @@ from functools import cached_property
 import numpy as np
 
 from detnewton.formats.codec import decode_value
-from detnewton.numerics.leverage import compute_leverages
 from detnewton.numerics.row_block import RowBlock
+from detnewton.numerics.whitening import Whitening
 from detnewton.optimizer.precision import is_ill_conditioned
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.task import Frame
@@ -31,14 +31,19 @@ class Anchor:
     def byte_count(self) -> int:
         return self._whitening.nbytes + self._coloring.nbytes
 
-    def compute_leverages(self, block: RowBlock) -> np.ndarray:
+    def get_whitening(self, block: RowBlock) -> Whitening:
         basis = self._basis
         is_shifted = bool((np.abs(block.shifts - basis.centers) > _MAX_FLOAT32_SHIFT * basis.scales).any())
-        return compute_leverages(block, self._whitening, basis.origins, self._is_precise or is_shifted)
+        return Whitening(self._whitening, basis.origins, self._is_precise or is_shifted)
 
-    def measure_distance(self, point: np.ndarray) -> float:
-        """Return the largest change of a margin from the anchor to `point`, for a leverage of 1."""
-        return float(np.linalg.norm(self._basis.subtract_points(point, self.point) @ self._coloring))
+    def compute_step(self, point: np.ndarray) -> np.ndarray:
+        """Return the step from the anchor to `point`. Its product with a whitened row is the change of the margin."""
+        return np.asarray(self._basis.subtract_points(point, self.point) @ self._coloring)
+
+    def restore_gradient(self, gradient: np.ndarray, shifts: np.ndarray) -> np.ndarray:
+        """Return a sum of whitened rows as one of the columns less `shifts`, with a final 1."""
+        restored = self._coloring @ gradient
+        return np.asarray(restored + restored[-1] * np.append(self._basis.origins - shifts, 0.0))
 
     def bound_leverage_ratio(self, model: CurvatureModel) -> float:
         """Return the largest factor by which a row's leverage in `model` can exceed that in this anchor."""

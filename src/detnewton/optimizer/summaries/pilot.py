@@ -15,7 +15,7 @@ from detnewton.optimizer.state import OptimizerState, SummaryPhase
 from detnewton.optimizer.task import RowSource, Term
 from detnewton.optimizer.update import apply_round
 
-_MIN_ROWS_PER_FEATURE = 500
+_MIN_ROWS_PER_FEATURE = 2000
 """In the memory of all workers. With fewer, a read gains no more from summaries than from an ordinary round."""
 _MAX_EXCHANGE_COUNT = 20
 
@@ -89,17 +89,18 @@ class Pilot:
         hessian, move = model.solver.matrix, model.convert_step(step)
         prior = hessian
         if previous := self._start_reference if self._has_carried_reference else None:
-            prior = _convert_hessian(previous, model)
-            model = model.replace_hessians({g: pack_symmetric((h + prior) / 2) for g, h in model.hessians.items()})
+            priors = _convert_hessians(previous, model)
+            prior = np.sum([share * priors[group] for group, share in model.frame.group_shares.items()], axis=0)
+            model = model.replace_hessians({g: pack_symmetric((h + priors[g]) / 2) for g, h in model.hessians.items()})
         drift_share = 1 - self._noise / max(move @ hessian @ move / 2, self._noise)
         solver = CholeskySolver(drift_share * hessian + (1 - drift_share) * (prior + model.penalty))
         return model.restore_step(solver.solve(drift_share * hessian @ move)), model.reference
 
 
-def _convert_hessian(reference: Reference, model: CurvatureModel) -> np.ndarray:
-    """Return the mean of the groups' Hessians of `reference`, in the basis of `model`."""
+def _convert_hessians(reference: Reference, model: CurvatureModel) -> dict[str, np.ndarray]:
+    """Return the Hessian that `reference` has for each group of `model`, or else its mean, in the basis of `model`."""
     shares = dict.fromkeys(reference.hessians, 1 / len(reference.hessians))
     old = CurvatureModel(replace(model.frame, basis=reference.basis, group_shares=shares), reference)
     conversion = old.restore_gradient(np.eye(model.dimension))
     conversion = model.transform @ model.frame.basis.adopt_gradients(conversion, reference.basis)
-    return np.asarray(conversion @ old.loss_hessian @ conversion.T)
+    return {group: conversion @ old.hessians.get(group, old.loss_hessian) @ conversion.T for group in model.hessians}

@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.numerics.leverage import MAX_LEVERAGE
-from detnewton.numerics.native import call_kernel
+from detnewton.numerics.hessian import compute_curvatures
 from detnewton.numerics.split_rows import RowSlice, SplitRows
+from detnewton.numerics.whitening import MAX_LEVERAGE
 from detnewton.optimizer.snapshot_sums import sample_columns
 from detnewton.optimizer.summaries.anchor import Anchor
-from detnewton.optimizer.summaries.sample import SampleSlice, expand_held_out_weights
+from detnewton.optimizer.summaries.sample import SampleSlice, expand_held_out_weights, sum_uncertain_hessian
 
 MAX_SHARE = 0.5
 """Of a chunk's rows, in both samples together."""
@@ -23,6 +23,10 @@ _UNIFORM_SHARE = 1 / 8
 _BUCKETS_PER_OCTAVE = 2
 _ROW_OVERHEAD_BYTES = 41
 """A sampled row's label, weight, offset and rate, and its margins at the anchor and at four more points."""
+_MAX_SECOND_ORDER_DIMENSION = 128
+"""Beyond it, the Hessian of every row would take longer than reading the rows."""
+_MAX_MATRIX_SHARE = 0.25
+"""Of a summary's memory, for the two matrices of a second-order one."""
 _serial_numbers = itertools.count()
 
 
@@ -30,7 +34,7 @@ class RowLimits(NamedTuple):
     """Upper bounds over the rows of which the sample is uncertain, with weights divided by their probabilities."""
 
     slope: float
-    """Of the change of a row's gradient since the anchor, along a step of length 1."""
+    """Of the part of a row's gradient that is sampled, along a step of length 1."""
     curvature: float
     """Along such a step."""
     leverage: float
@@ -54,14 +58,13 @@ class SummarizedRows(SplitRows):
         """The samples together keep about `share` of `rows`."""
         vars(self).update(vars(rows))
         self.anchor, self.share, self.serial_number = anchor, share, next(_serial_numbers)
+        self._row_byte_count = rows.byte_count
         self.column_sample = sample_columns(rows)
         blocks = [part.block for part in rows.slices]
         weights = np.concatenate([block.weights for block in blocks])
         margins = np.concatenate([part.evaluate_points([anchor.point])[0].margins for part in rows.slices])
-        curvatures = np.empty(len(weights))
-        call_kernel("compute_curvatures", margins, np.ones(len(weights)), curvatures)
-        is_trained = weights > 0
-        leverages = np.concatenate(list(map(anchor.compute_leverages, blocks)))[is_trained]
+        curvatures, is_trained = compute_curvatures(margins, np.ones(len(weights))), weights > 0
+        leverages = np.concatenate([anchor.get_whitening(b).compute_leverages(b) for b in blocks])[is_trained]
         weights, curvatures = weights[is_trained], curvatures[is_trained]
         scores = (
             weights / weights.max(initial=0.0) * (curvatures + _CURVATURE_FLOOR * anchor.mean_curvature) * leverages
@@ -70,13 +73,13 @@ class SummarizedRows(SplitRows):
         rates[is_trained] = _choose_rates(scores, share / 2)
         self._envelope = _build_envelope(weights, curvatures, leverages, rates[is_trained] / share)
         bounds = np.cumsum([len(block.weights) for block in blocks])
-        self._draw_samples([rows.slices] * 2, [np.split(rates, bounds[:-1])] * 2, generator)
+        self._draw_samples([rows.slices] * 2, [np.split(rates.astype(np.float32), bounds[:-1])] * 2, generator)
 
     def thin_samples(self, share: float, generator: np.random.Generator) -> "SummarizedRows":
         """Return a summary at the same anchor whose rates are lower in proportion to `share`."""
         thinned, parts = copy.copy(self), [self.slices[0], self.check_slice]
         thinned.share = share
-        rates = [[np.asarray(part.block.sampling_rates) * (share / self.share)] for part in parts]
+        rates = [[np.asarray(part.block.sampling_rates) * np.float32(share / self.share)] for part in parts]
         thinned._draw_samples([[part] for part in parts], rates, generator)
         return thinned
 
@@ -84,12 +87,13 @@ class SummarizedRows(SplitRows):
         """Return the limits at `point`, with lengths measured in the anchor's Hessian."""
         is_uncertain = self._envelope.min_rates * self.share < 1.001  # Rates are rounded to float32.
         leverages, _, influences, curved_influences = (values[is_uncertain] for values in self._envelope)
-        distance = self.anchor.measure_distance(point)
+        distance = float(np.linalg.norm(self.anchor.compute_step(point)))
         # A row's curvature is at most 1/4, and grows by at most the exponential of its margin's change.
         changes = np.clip(np.sqrt(leverages) * distance, 1e-9, 700.0)
         with np.errstate(over="ignore"):
             curvatures = np.minimum(influences / 4, curved_influences * np.exp(changes))
-            mean_curvatures = np.minimum(influences / 4, curved_influences * (np.expm1(changes) / changes))
+            mean_factors = np.expm1(changes) / changes - (self.check_slice.hessian_offset is not None)
+            mean_curvatures = np.minimum(influences / 4, curved_influences * mean_factors)
         return RowLimits(
             slope=float(mean_curvatures.max(initial=0.0)) / self.share * distance,
             curvature=float(curvatures.max(initial=0.0)) / self.share,
@@ -100,13 +104,20 @@ class SummarizedRows(SplitRows):
         self, sources: list[list[RowSlice]], rates: list[list[np.ndarray]], generator: np.random.Generator
     ) -> None:
         fit_slice, self.check_slice = (
-            SampleSlice(parts, self.anchor.point, values, generator)
-            for parts, values in zip(sources, rates, strict=True)
+            SampleSlice(parts, self.anchor, values, generator) for parts, values in zip(sources, rates, strict=True)
         )
         self.slices, block = [fit_slice], fit_slice.block
         # Both samples count at the size of the fit sample, so that no decision depends on the check sample.
         self.byte_count = 2 * (block.tiles.nbytes + block.error_tiles.nbytes + _ROW_OVERHEAD_BYTES * len(block.weights))
         self.byte_count += self.column_sample.byte_count
+        dimension = len(self.anchor.point)
+        is_affordable = 16 * dimension**2 <= _MAX_MATRIX_SHARE * self.share * self._row_byte_count
+        is_known = all(not isinstance(p, SampleSlice) or p.hessian_offset is not None for p, *_ in sources)
+        if is_affordable and is_known and dimension <= _MAX_SECOND_ORDER_DIMENSION:
+            fit_slice.correct_hessian(*(exact := sum_uncertain_hessian(sources[0], self.anchor, rates[0])))
+            exact = exact if sources[0] is sources[1] else sum_uncertain_hessian(sources[1], self.anchor, rates[1])
+            self.check_slice.correct_hessian(*exact)
+            self.byte_count += 16 * dimension**2
 
 
 def _choose_rates(scores: np.ndarray, share: float) -> np.ndarray:

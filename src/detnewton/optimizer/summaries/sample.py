@@ -1,4 +1,4 @@
-"""A weighted sample of a chunk's rows, with the linear term that makes its sums exact at the anchor."""
+"""A weighted sample of a chunk's rows, with the terms that make its sums exact at the anchor."""
 
 import math
 from collections.abc import Sequence
@@ -6,11 +6,14 @@ from dataclasses import replace
 
 import numpy as np
 
+from detnewton.numerics.hessian import compute_curvatures
 from detnewton.numerics.layout import ROW_GROUP_SIZE
 from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_rows
 from detnewton.numerics.split_rows import RowSlice, SegmentColumn, SliceSums
 from detnewton.numerics.summation import compute_exact_dot
+from detnewton.numerics.whitening import PRODUCT_ROUNDING
 from detnewton.optimizer.segment_sums import sum_named_segments
+from detnewton.optimizer.summaries.anchor import Anchor
 
 _MIN_TILE_COUNT = 16
 """Small samples get small tiles, which limits their padding."""
@@ -20,14 +23,17 @@ class SampleSlice(RowSlice):
     """Its sums at any point are unbiased estimates of those of the rows from which it was drawn."""
 
     def __init__(
-        self, parts: Sequence[RowSlice], anchor: np.ndarray, rates: Sequence[np.ndarray], generator: np.random.Generator
+        self, parts: Sequence[RowSlice], anchor: Anchor, rates: Sequence[np.ndarray], generator: np.random.Generator
     ) -> None:
         """Keep each row of `parts` with the probability `min(1, rate)`, counting from the file if it is a sample.
 
-        `parts` are slices of one block, and `rates` has an array for each.
+        `parts` are slices of one block, and `rates` has a float32 array for each.
         """
         self._anchor = anchor
-        rates = [values.astype(np.float32) for values in rates]
+        self.hessian_offset: np.ndarray | None = None
+        """In a second-order summary: the whitened Hessian of all rows at the anchor, less that of the sample."""
+        self.hessian_error = 0.0
+        """A bound on the norm of its rounding error."""
         chances = [np.minimum(values, 1.0) / get_probabilities(p.block) for p, values in zip(parts, rates, strict=True)]
         rows = [np.flatnonzero(generator.random(len(values)) < values) for values in chances]
 
@@ -62,7 +68,10 @@ class SampleSlice(RowSlice):
             SegmentColumn(columns[0].names, select_values([column.codes for column in columns]))
             for columns in zip(*(part.segment_columns for part in parts), strict=True)
         ]
-        exact, (sampled,) = [part.evaluate_points([anchor])[0] for part in parts], super().evaluate_points([anchor])
+        exact, (sampled,) = (
+            [part.evaluate_points([anchor.point])[0] for part in parts],
+            super().evaluate_points([anchor.point]),
+        )
         self.anchor_margins = sampled.margins
         self._loss_offset = math.fsum(sums.loss for sums in exact) - sampled.loss
         self._residual_offset = math.fsum(sums.residual for sums in exact) - sampled.residual
@@ -75,12 +84,42 @@ class SampleSlice(RowSlice):
         results, shifts = [], np.append(self.block.shifts, 1.0)
         columns = np.flatnonzero(shifts)
         for point, sums in zip(points, super().evaluate_points(points), strict=True):
-            pair = np.append(point[columns], -self._anchor[columns])
+            pair = np.append(point[columns], -self._anchor.point[columns])
             linear_term = self._residual_offset * compute_exact_dot(pair, np.tile(shifts[columns], 2))
-            linear_term += self._product_offsets @ (point - self._anchor)[:-1]
+            linear_term += self._product_offsets @ (point - self._anchor.point)[:-1]
             loss, residual = sums.loss + self._loss_offset + linear_term, sums.residual + self._residual_offset
-            results.append(SliceSums(loss, residual, sums.products + self._product_offsets, sums.margins))
+            products = sums.products + self._product_offsets
+            if self.hessian_offset is not None:
+                change = self.hessian_offset @ (step := self._anchor.compute_step(point))
+                gradient = self._anchor.restore_gradient(change, self.block.shifts)
+                loss, residual, products = loss + step @ change / 2, residual + gradient[-1], products + gradient[:-1]
+            results.append(SliceSums(loss, residual, products, sums.margins))
         return results
+
+    def correct_hessian(self, exact: np.ndarray, error: float) -> None:
+        """`exact` and its `error` are `sum_uncertain_hessian` of the rows from which this sample was drawn."""
+        sampled, own_error = sum_uncertain_hessian([self], self._anchor, [np.asarray(self.block.sampling_rates)])
+        if error + own_error < math.inf:
+            self.hessian_offset, self.hessian_error = exact - sampled, error + own_error
+
+
+def sum_uncertain_hessian(
+    parts: Sequence[RowSlice], anchor: Anchor, rates: Sequence[np.ndarray]
+) -> tuple[np.ndarray, float]:
+    """Return the whitened Hessian of the file's rows whose rate is below 1, and a bound on its rounding error.
+
+    The other rows are in every sample. They are left out, because an extreme one would cancel with itself.
+    """
+    matrices, error = [], 0.0
+    for part, values in zip(parts, rates, strict=True):
+        block, (sums,) = part.block, part.evaluate_points([anchor.point])
+        factors = compute_curvatures(sums.margins, block.weights * (values < 1))
+        matrices.append(anchor.get_whitening(block).sum_outer_products(block, factors))
+        error += PRODUCT_ROUNDING * float(np.linalg.norm(matrices[-1]))
+        if isinstance(part, SampleSlice) and part.hessian_offset is not None:
+            matrices.append(part.hessian_offset)
+            error += part.hessian_error
+    return np.sum(matrices, axis=0), error
 
 
 def expand_held_out_weights(block: RowBlock) -> np.ndarray:

@@ -6,11 +6,12 @@ one line, slope and curvature are sums of independent bounded terms, to which Be
 
 import math
 import threading
+from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.numerics.hessian import HessianBuilder
+from detnewton.numerics.hessian import HessianBuilder, compute_curvatures
 from detnewton.numerics.linear_solver import mirror_upper
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.summaries.anchor import Anchor
@@ -32,6 +33,7 @@ class SamplingErrorSum:
         self._covariance = np.zeros((model.dimension, model.dimension))
         self._sampled_loss = 0.0
         self._limits: dict[Anchor, np.ndarray] = {}
+        self._roundings: dict[Anchor, float] = defaultdict(float)
         self._lock = threading.Lock()
 
     def add_summary(self, rows: SummarizedRows, margins: np.ndarray, decay: float) -> None:
@@ -39,13 +41,19 @@ class SamplingErrorSum:
         block, anchor_margins = rows.check_slice.block, rows.check_slice.anchor_margins
         changes = (np.tanh(margins / np.float64(2)) - np.tanh(anchor_margins / np.float64(2))) / 2
         changes *= decay * block.weights
-        omission_chances = 1 - get_probabilities(block)
+        omission_chances, shifts, rounding = 1 - get_probabilities(block), margins - anchor_margins, 0.0
+        sampled_loss = float(changes * (omission_chances > 0) @ shifts)
+        if (offset := rows.check_slice.hessian_offset) is not None:
+            changes -= compute_curvatures(anchor_margins, decay * block.weights) * shifts
+            step = rows.anchor.compute_step(self._point)
+            sampled_loss += decay * abs(step @ offset @ step) / 2
+            rounding = decay * rows.check_slice.hessian_error * float(np.linalg.norm(step))
         covariance = self._builder.sum_outer_products(block, omission_chances * changes**2)
-        sampled_loss = float(changes * (omission_chances > 0) @ (margins - anchor_margins))
         limits = np.multiply(rows.bound_rows(self._point), [decay, decay, 1.0])
         with self._lock:
             self._covariance += covariance
             self._sampled_loss += sampled_loss
+            self._roundings[rows.anchor] += rounding
             self._limits[rows.anchor] = np.maximum(limits, self._limits.get(rows.anchor, 0.0))
 
     @np.errstate(all="ignore")
@@ -54,7 +62,8 @@ class SamplingErrorSum:
         model, fields = self._model, np.zeros(len(SamplingField))
         for anchor, (slope, curvature, leverage) in self._limits.items():
             ratio = anchor.bound_leverage_ratio(model)
-            fields = np.maximum(fields, [0.0, slope * math.sqrt(ratio), curvature * ratio, leverage * ratio, 0.0])
+            fields = np.maximum(fields, [0.0, slope * math.sqrt(ratio), curvature * ratio, leverage * ratio, 0.0, 0.0])
+            fields[SamplingField.SLOPE_ROUNDING] += self._roundings[anchor] * math.sqrt(ratio)
         fields[SamplingField.SAMPLED_LOSS] = self._sampled_loss
         if self._limits:
             covariance = mirror_upper(self._covariance.T).T
@@ -87,8 +96,9 @@ def bound_sampling_error(fields: np.ndarray, weight_sum: float, leverage_ratio: 
     # The variance is itself estimated from the samples, and may have missed its largest terms.
     margin = max_slope * math.sqrt(exponent / 2)
     deviation = margin + math.hypot(math.sqrt(variance), margin)
+    rounding = fields[:, SamplingField.SLOPE_ROUNDING].sum() / weight_sum
     return SamplingError(
-        slope=(math.sqrt(2 * exponent) * deviation + exponent * max_slope / 3) * math.sqrt(leverage_ratio),
+        slope=(math.sqrt(2 * exponent) * deviation + exponent * max_slope / 3 + rounding) * math.sqrt(leverage_ratio),
         max_row_curvature=maxima[SamplingField.MAX_CURVATURE] / weight_sum * leverage_ratio,
         leverage=maxima[SamplingField.MAX_LEVERAGE] * leverage_ratio,
     )
