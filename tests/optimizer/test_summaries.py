@@ -125,7 +125,8 @@ def test_summaries_that_are_lost_in_every_round_cost_only_their_reads(monkeypatc
 
 
 def test_bound_is_false_without_its_sampling_error(monkeypatch):
-    """So the comparisons of the bound with the true gap can fail."""
+    """So the comparisons of the bound with the true gap can fail. First-order summaries have the larger errors."""
+    monkeypatch.setattr("detnewton.optimizer.summaries.rows._MAX_SECOND_ORDER_DIMENSION", 0)
     features, labels = generate_rows(60_000, 1, intercept=-1)
     design, shards = np.column_stack([features, np.ones(len(labels))]), split_rows(features, labels, 2)
 
