@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.fingerprints import format_fingerprint
+from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSummary
@@ -61,7 +61,7 @@ class _Part:
 
 
 def compute_fingerprint(file, rows):
-    return format_fingerprint(file.byte_count, str(hash(rows.labels.tobytes())))
+    return PAGED_PREFIX + format_fingerprint(file.byte_count, str(hash(rows.labels.tobytes())))
 
 
 class SimulatedWorker:
@@ -114,7 +114,10 @@ class SimulatedWorker:
             self.session.handle_request(*message, self._cluster.now)
         self._wake_at(self._cluster.now + 0.001)
 
-    def set_splits(self, request, splits):
+    def set_request(self, request, reference_blob):
+        """Its memory never fills."""
+
+    def set_splits(self, request, splits, expected_byte_count):
         self._splits, self._columns = splits, decode_value(request.columns, Columns)
         self._failures = {index: failure for index, failure in self._failures.items() if index in splits}
 

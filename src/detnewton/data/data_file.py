@@ -1,15 +1,18 @@
 """One version of one file, and the interface of the stores that hold files."""
 
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 import pyarrow as pa
 
-from detnewton.data.downloads import ByteRange, ReadAhead, download_range
+from detnewton.data.downloads import ByteRange, PositionedInput, ReadAhead, download_range
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
+from detnewton.data.page_hashes import PageHashes, ReadObserver
 from detnewton.errors import InputError
+from detnewton.numerics.buffers import allocate_buffer
 
 Directory = dict[str, "DataFile | None"]
 """The entries of a directory by name, in any order. None stands for a subdirectory."""
@@ -18,6 +21,7 @@ _HEAD_BYTES = 2**21 + 2**16
 """Covers the sample from which a CSV header is detected, also in UTF-16."""
 _ARROW_TAIL_BYTES = 2**20
 _METADATA_REQUEST_BYTES = 2**14
+_NO_OBSERVER = ReadObserver()
 
 
 class FileStore(ABC):
@@ -61,6 +65,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     change_time_ns: int = 0
     inode: int = 0
     """Both are 0 if unknown. Unlike `version`, they differ in a copy of a local file, and after every rewrite."""
+    observer: ReadObserver = _NO_OBSERVER
 
     @property
     def is_local(self) -> bool:
@@ -80,6 +85,14 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """Whether many small reads cost no more than one large read."""
         return True
 
+    def count_reads(self, count_bytes: Callable[[int], object] | None) -> "DataFile":
+        """Return an equal file that passes the size of each read to `count_bytes`."""
+        return msgspec.structs.replace(self, observer=ReadObserver(count_bytes, self.observer.page_hashes))
+
+    def hash_reads(self, page_hashes: PageHashes | None) -> "DataFile":
+        """Return an equal file that passes each buffer that it reads to `page_hashes`."""
+        return msgspec.structs.replace(self, observer=ReadObserver(self.observer.count_bytes, page_hashes))
+
     def buffer_ends(self) -> "DataFile":
         """Return an equivalent file whose CSV or Arrow schema can be read repeatedly without a request."""
         if self.is_local or self.head:
@@ -91,13 +104,19 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
     def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
         """Yield the bytes in the non-empty `range(start, stop)`, with one request."""
-        return self.store.read_blocks(self, start, stop)
+        for block in self.store.read_blocks(self, start, stop):
+            self.observer.record_read(start, block)
+            start += len(block)
+            yield block
 
     def open_input(self) -> pa.NativeFile:
         """A remote file is prefetched from start to end. Use `read_blocks` for a part of it."""
         if self.is_local:
-            return pa.OSFile(self.path)
+            return pa.PythonFile(self.open_local_input(), "r") if self.observer.is_active else pa.OSFile(self.path)
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
+
+    def open_local_input(self) -> "LocalInput":
+        return LocalInput(self)
 
     def open_metadata_input(self) -> pa.NativeFile:
         """Return an input for small reads at scattered offsets. Only adjacent ones share a request."""
@@ -131,6 +150,38 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             or self.inode not in (0, current.inode)
         ):
             raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+
+
+class LocalInput(PositionedInput):
+    """`read_range` takes one system call, whereas each call through Arrow also releases the GIL."""
+
+    def __init__(self, file: DataFile, flags: int = 0) -> None:
+        super().__init__(file.size)
+        self._file, self._descriptor = file, -1
+        self._descriptor = os.open(file.path.encode(), os.O_RDONLY | flags)
+
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, -1
+        super().close()
+        if descriptor >= 0:
+            os.close(descriptor)
+
+    def read_range(self, start: int, stop: int) -> memoryview:
+        """The result is shorter if the file has been truncated."""
+        content = self._read_unobserved_range(start, stop)
+        self._file.observer.record_read(start, content)
+        return content
+
+    def _read_unobserved_range(self, start: int, stop: int) -> memoryview:
+        """Parquet pages are released once they are decoded, so their buffers are pooled."""
+        is_pooled = self._file.format is FileFormat.PARQUET
+        content = allocate_buffer(stop - start).data if is_pooled else memoryview(pa.allocate_buffer(stop - start))
+        total_count = 0
+        while total_count < len(content) and (
+            read_count := os.preadv(self._descriptor, [content[total_count:]], start + total_count)
+        ):
+            total_count += read_count
+        return content[:total_count]
 
 
 def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dict[str, Directory]:

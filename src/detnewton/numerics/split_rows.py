@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.moments import combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
 from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
@@ -54,6 +55,9 @@ class RowSlice:
         self.weight_sum = float(block.weights.sum())
         self._evaluations: dict[bytes, SliceSums] = {}
         self.segment_columns: list[SegmentColumn] = []
+        self.segment_offsets: np.ndarray | None = None
+        """In a sample: what makes its sums by segment exact at the anchor."""
+        self.id_blocks: list[IdBlock] = []
 
     @cached_property
     def max_click_weight(self) -> float:
@@ -92,10 +96,23 @@ class SplitRows:
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
 
+    @property
+    def stored_row_count(self) -> int:
+        """In a summary, it is less than `row_count`."""
+        return sum(part.block.row_count for part in self.slices)
+
     def add_segment_column(self, column: SegmentColumn) -> None:
         for part, codes in self._divide_values(column.codes):
             part.segment_columns.append(SegmentColumn(column.names, codes))
         self.byte_count += column.codes.nbytes
+
+    def add_id_block(self, block: IdBlock) -> None:
+        """Append the next id field. `block` has all rows of the split. `byte_count` excludes its dictionary."""
+        start = 0
+        for part in self.slices:
+            part.id_blocks.append(block.slice_rows(start, start + part.block.row_count))
+            start += part.block.row_count
+        self.byte_count += block.byte_count
 
     def set_corrections(self, corrections: np.ndarray) -> None:
         for part, values in self._divide_values(corrections):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 
 import uvloop
@@ -13,6 +14,7 @@ from tests.faults.harness.clients import Clients
 from tests.faults.harness.cluster import open_cluster
 from tests.faults.harness.history import TRAFFIC_FILE_NAME, History
 from tests.faults.harness.schedule import run_episode
+from tests.faults.harness.snapshots import ID_SETTINGS
 from tests.faults.harness.waiting import LivenessError, wait_until
 from tests.support.commands import run_command
 
@@ -43,6 +45,11 @@ class Trial:
             self._start_task(self.clients.read_continuously(replica))
             for channel in ("latest", "published"):
                 self._start_task(self.clients.follow_channel(replica, channel))
+
+    def use_ids(self):
+        """Train id models. Call it before the first snapshot."""
+        self.cluster.snapshots.write_contents(has_ids=True)
+        self.clients.submit_retrain = partial(self.clients.submit_retrain, **ID_SETTINGS)
 
     def start_retrains(self):
         self._retraining = self._start_task(self.clients.retrain_continuously(lambda: self._is_stopping))
@@ -155,7 +162,15 @@ class Trial:
 
 
 def run_trial(
-    directory, scenario, *, replica_count=3, seed=0, has_pool=False, install_defect=None, awaits_recovery=True
+    directory,
+    scenario,
+    *,
+    replica_count=3,
+    seed=0,
+    has_pool=False,
+    install_defect=None,
+    awaits_recovery=True,
+    has_summaries=False,
 ):
     """Await `scenario(trial)` on a new cluster with readers on every replica, then check the recorded history.
 
@@ -166,7 +181,7 @@ def run_trial(
 
     async def run_cluster():
         async with (
-            open_cluster(directory, replica_count, seed, install_defect, has_pool) as cluster,
+            open_cluster(directory, replica_count, seed, install_defect, has_pool, has_summaries) as cluster,
             contextlib.aclosing(Clients(cluster, seed)) as clients,
         ):
             trial = Trial(cluster, clients)

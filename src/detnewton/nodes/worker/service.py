@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from operator import attrgetter
 
 from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
@@ -45,18 +46,22 @@ class WorkerService:
         self._listings = ListingResponder(storage, lambda report: self.uplink.send_message(report))
         self.uplink: Uplink = Uplink(self, on_listing_request=self._listings.set_request)
         self._loop = asyncio.get_running_loop()
-        self._storage = storage
         self._preload = preload
         self._state_changed, self._has_event, self._needs_listing = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: self._call_on_loop(self._has_event.set))
+        self._storage = replace(storage, count_bytes=self._pipeline.count_read_bytes)
         self._has_new_files = asyncio.Event()
-        self._fingerprints = FingerprintCache(lambda: self._call_on_loop(self._has_new_files.set))
+        self._fingerprints = FingerprintCache(
+            lambda: self._call_on_loop(self._has_new_files.set), self._pipeline.count_read_bytes
+        )
         self._memory = SessionMemory(itertools.count(time.time_ns() // 1000))
         self._host: SplitHost | None = None
         self._session: Session | None = None
         """The last one. It continues if its assignment returns after a lost connection."""
         self._is_assigned = False
         self._has_session_ended = asyncio.Event()
+        self._idle_start_byte_count = 0
+        """`SplitPipeline.read_byte_count` at the last change of `_is_assigned`."""
 
     def handle_link_opened(self, link: Link) -> None:
         """Nothing is sent until the hub sends an assignment."""
@@ -65,7 +70,12 @@ class WorkerService:
         """The uplink reports the loss of the assignment by itself."""
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
+        if not self._is_assigned and (byte_count := self._pipeline.read_byte_count - self._idle_start_byte_count):
+            logger.info("read between retrains", extra={"byte_count": byte_count})
+        self._idle_start_byte_count = self._pipeline.read_byte_count
         self._is_assigned, session = assignment is not None, self._session
+        if assignment is not None:
+            self._stop_refresh()
         if assignment is not None and session is not None and assignment == session.assignment:
             session.handle_new_path(time.monotonic())
         elif assignment is not None:
@@ -137,6 +147,7 @@ class WorkerService:
             self._call_on_loop(lambda: self._apply_event(lambda s: s.finish_part(number, result, time.monotonic())))
 
         self.handle_request(None, None)
+        self._stop_refresh()
         listing, old = Listing(self._storage.location), self._session.assignment if self._session else None
         get_listing_key = attrgetter("retrain_id", "attempt", "snapshots")
         if self._host and old and get_listing_key(old) == get_listing_key(assignment):
@@ -146,6 +157,10 @@ class WorkerService:
             self._storage.identity, assignment, listing, self._pipeline, self._fingerprints, finish_part, self._host
         )
         return self._host
+
+    def _stop_refresh(self) -> None:
+        if self._host and self._host.refresh:
+            self._host.refresh.stop_refresh()
 
     def _apply_event(self, event: Callable[[Session], None]) -> None:
         if self._session is not None:
@@ -220,7 +235,7 @@ class WorkerService:
                 name for name in listing.snapshots if self._storage.is_private or name in session.copied_snapshots
             ]
             reports, is_complete = await run_in_daemon_thread(
-                poll_reports, self._fingerprints, session.assignment, listing, snapshots
+                poll_reports, self._fingerprints, session.assignment, listing, snapshots, host.list_preloading_files()
             )
             pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
             timeout_seconds = None if is_complete else max(_FINGERPRINT_POLL_SECONDS, pause_seconds)
@@ -247,6 +262,9 @@ class WorkerService:
 
     async def _prepare_next_retrain(self) -> None:
         preload, backoff = self._preload, Backoff()
+        if self._host and self._host.refresh:
+            self.handle_request(None, None)
+            await run_in_daemon_thread(self._host.refresh.refresh_splits)
         if self._storage.identity.shard is None:
             await run_in_daemon_thread(self._pipeline.prepare_headroom)
         elif preload is not None:
@@ -262,5 +280,7 @@ class WorkerService:
             file_count = len(host.listing.snapshots[snapshots[0]].files or ())
             logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
             if self._storage.is_private:
-                await run_in_daemon_thread(poll_reports, self._fingerprints, assignment, host.listing, snapshots)
+                while host.list_preloading_files():
+                    await wait_for_event(self._state_changed, _FINGERPRINT_POLL_SECONDS)
+                await run_in_daemon_thread(poll_reports, self._fingerprints, assignment, host.listing, snapshots, ())
         await self._state_changed.wait()
