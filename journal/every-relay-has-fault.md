@@ -27,3 +27,5 @@ The cause of the mixed case of 23.9 s was not traced.
 - A relay could release its workers once all its links to the leader are suspected. A pause of the leader looks the same, and would disconnect every worker.
 
 **Test.** `tests/transport/test_stalled_relays.py` is an expected failure.
+
+**Closed** by [lost-site.md](lost-site.md).

@@ -9,3 +9,5 @@ one. The leader could have published 96%, but resigned to the third, which staye
 would end that rotation. Restarting the delayed leader does not help, because the next one resigns for it again; restore a link, or stop that replica.
 
 **Test.** `test_delayed_leader_resigns_for_a_peer_with_fewer_workers_and_more_rows` in `tests/coordinator/test_handover.py` is an expected failure.
+
+**Closed** by [lost-site.md](lost-site.md).

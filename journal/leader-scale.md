@@ -94,3 +94,5 @@ Their other delays may be too low as well. The probe now uses the last accepted 
 - An undisturbed retrain of 4,000 workers starts 1,400 to 25,000 backups. A part is repeated until the state machine has
   checked it, so a leader that falls behind receives more work: on saturated cores, 800 workers repeated 8,566 parts.
   At most 256 footers are measured at a time, because reading those of all doubtful splits stalled the loop for 0.6 s.
+
+[leader-cost.md](leader-cost.md) continues this with long windows and 500,000 files.
