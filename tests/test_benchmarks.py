@@ -37,6 +37,8 @@ ARGUMENTS = {
     "generate": "--rows 2000 --features 3",
     "history_commit": "--record-mib 0.1 --commits 2",
     "history_month": "--hours 2",
+    "id_cluster": "--ids 20000 --hours 1",
+    "id_relay": "--ids 1000 --workers 2",
     "leader_failover": "--trials 1 --faults kill --etcd-roles follower",
     "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
     "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
@@ -56,6 +58,7 @@ ARGUMENTS = {
     "step_error": "--plot {directory}/plot.png --workers 10 30",
     "stragglers": "--scenarios undisturbed --workers 2",
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
+    "summary_reads": "--rows 100000 --features 3 --workers 2 --threads 1",
     "warm_worker": "--rows 20000 --features 3 --threads 1",
     "wide_area_faults": "--trials 1 --node relay",
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",

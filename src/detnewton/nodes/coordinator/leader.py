@@ -92,7 +92,6 @@ class Leader:
         metrics: CoordinatorMetrics,
     ) -> None:
         self.hub = Hub(verifier, self)
-        self.peer_count = len(config.coordinators) - 1
         self.term: LeaderTerm | None = None
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
@@ -143,6 +142,10 @@ class Leader:
         for rejection in rejections:
             self._metrics.record_rejection(rejection.reason)
         return rejections
+
+    @property
+    def peer_count(self) -> int:
+        return len(self._consensus.peer_urls)
 
     def get_commit_problem(self) -> str:
         """Return why this replica resigned or delayed a round, if that was recent and it has saved none since."""
