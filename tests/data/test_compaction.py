@@ -1,5 +1,6 @@
 """The memory policies, through the pipeline's public methods."""
 
+import threading
 from collections import deque
 
 import numpy as np
@@ -69,6 +70,26 @@ def test_summaries_are_thinned_for_more_splits_and_nothing_is_read_twice(pipelin
 def test_exact_scan_receives_no_summary(pipeline, policy):
     pipeline.set_policy(policy)
     assert scan_splits(pipeline, range(20))[:2] == (sum(ROW_COUNTS[:20]), 0)
+
+
+def test_summary_that_is_finished_during_an_exact_scan_is_discarded(sources, monkeypatch):
+    has_started, may_finish, summarize_rows = threading.Event(), threading.Event(), SummarizedRows.__init__
+
+    def summarize_slowly(*arguments):
+        has_started.set()
+        assert may_finish.wait(10)
+        summarize_rows(*arguments)
+
+    monkeypatch.setattr(SummarizedRows, "__init__", summarize_slowly)
+    pipeline = SplitPipeline(MEMORY_LIMIT, 2, lambda: None)
+    set_anchor(pipeline, -1.0)
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    assert has_started.wait(10)
+    pipeline.set_policy(MemoryPolicy.STREAM)
+    chunks = pipeline.read_scan(pipeline.start_scan(sources))
+    may_finish.set()
+    wait_until(lambda: pipeline.list_stale_splits(np.zeros(9), 0))
+    assert sum(rows.stored_row_count for _, _, rows in chunks) == sum(ROW_COUNTS)
 
 
 def test_held_rows_are_not_evicted_while_the_leader_decides(sources):

@@ -324,6 +324,10 @@ class SplitPipeline:
                     self.stop_scan(scan)
                     return
                 scan.ready.remove(chunk)
+                if not scan.admit_chunk(*chunk):  # A compaction that began before the scan has replaced it.
+                    self._start_loads()
+                    self._on_change()
+                    continue
                 previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
                 self._trim_backup(previous[0] if previous else split)
                 self._condition.notify_all()

@@ -8,6 +8,7 @@ from detnewton.data.cache import CachedSplit
 from detnewton.data.loading import SplitSource
 from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.numerics.limits import count_row_bytes
+from detnewton.optimizer.summaries.rows import SummarizedRows
 
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
@@ -127,13 +128,17 @@ class Scan:
     def add_split(self, split: PipelineSplit) -> None:
         split.scan, split.taken_chunks, split.finished_chunks, split.is_finished = self, set(), set(), False
         self.splits.add(split)
-        unusable = {} if self.policy is MemoryPolicy.SUMMARIZE else split.cached.find_summarized_chunks()
-        self.ready.extend((split, index) for index in sorted(split.cached.chunks.keys() - unusable.keys()))
-        for index in unusable:
-            if self.policy is MemoryPolicy.HOLD:
-                split.needs_memory = True
-            else:
-                del split.cached.chunks[index]
+        self.ready.extend((split, index) for index in sorted(split.cached.chunks) if self.admit_chunk(split, index))
+
+    def admit_chunk(self, split: PipelineSplit, index: int) -> bool:
+        """Return False for a summary if the scan needs every row. It is then discarded, unless the rows are held."""
+        if self.policy is MemoryPolicy.SUMMARIZE or not isinstance(split.cached.chunks[index], SummarizedRows):
+            return True
+        if self.policy is MemoryPolicy.HOLD:
+            split.needs_memory = True
+        else:
+            del split.cached.chunks[index]
+        return False
 
     def remove_split(self, split: PipelineSplit) -> None:
         split.scan = None

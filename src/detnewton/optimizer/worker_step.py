@@ -171,6 +171,8 @@ class WorkerStep:
 
         def list_jobs(item: WeightedRows) -> list[_SliceJob]:
             index, rows = item.index, item.rows
+            if isinstance(rows, SummarizedRows) and task.row_source in (None, RowSource.FILES):
+                raise ValueError(f"split {index} is summarized, but the request needs every row")
             owed = [position for position, missing in enumerate(missing_splits) if index in missing]
             owed_indices.update(owed)
             if task.base is None or any(task.pending[position].is_start for position in owed):

@@ -275,7 +275,9 @@ class RetrainMachine:
         """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
         members = self.members
         if (pilot := members.pilot) is None:
-            pilot = members.pilot = PilotExchanges(first.parent, first.collector.request, members.workers, self._timing)
+            pilot = members.pilot = PilotExchanges(
+                first.parent, first.collector.request, members.workers, self._timing, members.reporter.round_start_time
+            )
         elif not pilot.close_if_due(now):
             return
         if pilot.is_finished:

@@ -17,8 +17,8 @@ from detnewton.retrain.messages import Part, RejectionReason, RoundRequest, Subm
 from detnewton.retrain.records import Checkpoint, Parent
 from detnewton.scheduler.workers import Worker
 
-_GRACE_SHARE = 0.5
-"""Of the time that half of the workers have taken."""
+_GRACE_SHARE = 0.25
+"""Of the time that half of the workers have taken. In the first exchange, that includes filling their memory."""
 
 
 def is_pilot_possible(checkpoint: Checkpoint, workers: Mapping[str, Worker]) -> bool:
@@ -37,17 +37,23 @@ class PilotExchanges:
     """Each worker answers once for each request, with the rows that it holds. The allocations stay as they are."""
 
     def __init__(
-        self, parent: Parent, first_request: RoundRequest, workers: Mapping[str, Worker], timing: TimingSettings
+        self,
+        parent: Parent,
+        first_request: RoundRequest,
+        workers: Mapping[str, Worker],
+        timing: TimingSettings,
+        start_time: float,
     ) -> None:
-        """`first_request` is that of round 1, which the pilot interrupts."""
+        """`first_request` and `start_time` are those of round 1, which the pilot interrupts."""
         self._parent, self._workers, self._timing = parent, workers, timing
         self._row_count = max(1, _count_memory_rows(parent.checkpoint, workers))
         self._pilot = Pilot(parent.checkpoint.optimizer, parent.reference, self._row_count)
         self._indices = {name: index for index, name in enumerate(workers)}
         """A worker's rows count as one split."""
-        self._awaited_names = {name for name, worker in workers.items() if worker.primaries}
+        self._awaited_names = self._answered_names = {name for name, worker in workers.items() if worker.primaries}
         self._collector = Collector(first_request, None, 0)
-        self._start_time, self._half_time = 0.0, math.inf
+        self._start_time, self._half_time = start_time, math.inf
+        self._timeout_time = math.inf
 
     @property
     def is_finished(self) -> bool:
@@ -66,7 +72,7 @@ class PilotExchanges:
             is_pilot=True,
         )
         self._collector = Collector(request, task, len(self._indices))
-        self._start_time, self._half_time = now, math.inf
+        self._timeout_time = now + self._timing.straggler_timeout_seconds
         return request, blob
 
     def add_submission(self, submission: Submission) -> list[RejectionReason | None]:
@@ -83,16 +89,17 @@ class PilotExchanges:
         return self._collector.add_submission(replace(submission, parts=parts), find_claim)
 
     def close_if_due(self, now: float) -> bool:
-        """Return whether the exchange has ended. A worker that misses one is not awaited in the next."""
+        """Return whether the exchange has ended. A worker that has missed two is not awaited."""
         answered = {name for name, _ in self._collector.tags}
         missing_count = sum(self._workers[name].is_connected for name in self._awaited_names - answered)
         if len(answered) >= missing_count:
             self._half_time = min(self._half_time, now)
         grace = _GRACE_SHARE * (self._half_time - self._start_time) + self._timing.straggler_grace_seconds
-        deadline = min(self._half_time + grace, self._start_time + self._timing.straggler_timeout_seconds)
+        deadline = min(self._half_time + grace, self._timeout_time)
         if missing_count and now < deadline:
             return False
-        self._awaited_names = answered
+        self._awaited_names, self._answered_names = self._answered_names | answered, answered
+        self._start_time, self._half_time = now, math.inf
         self._pilot.add_exchange(RoundInputs(*self._collector.select_parts(), [], {}, self._row_count))
         return True
 
