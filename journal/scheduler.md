@@ -86,3 +86,5 @@ to replay, so removing it would delete only the decision to close early.
 - A worker discarded its listing when a new leader resumed the retrain, so a storage outage at that moment withdrew splits
   that were in memory. The listing now lasts for the retrain.
 - Machines whose speed varies read 1.3% and 3.9% more than the data in two of three seeds. The old limit was 1%.
+
+Primaries now also change within a round, by [handovers](elastic-pool.md).
