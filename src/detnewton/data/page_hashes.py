@@ -1,5 +1,6 @@
 """Hashes the buffers that readers receive from a file, in any order. See journal/verify-while-loading.md."""
 
+import struct
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -9,6 +10,8 @@ import xxhash
 
 from detnewton.formats.block_lists import HASH_PAGE_BYTES, HashBlock, find_hash_pages
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
+
+_HASH_BYTES = 8
 
 
 class PageHashes:
@@ -23,8 +26,9 @@ class PageHashes:
         self.has_conflict = False
         """Two reads of one page have returned different bytes."""
         self._byte_count, self._blocks = byte_count, blocks
-        self._hashes = np.zeros(len(self.pages), "<u8")
-        self._is_hashed = np.zeros(len(self.pages), bool)
+        self._hashes = np.zeros(_HASH_BYTES * len(self.pages), np.uint8).data
+        self._is_hashed = bytearray(len(self.pages))
+        """Neither is an array, because NumPy's calls would cost as much as hashing a read."""
         self._fragments: dict[int, set[tuple[int, bytes]]] = {}
         """By page, with their offsets in it."""
         self._lock = threading.Lock()
@@ -34,7 +38,7 @@ class PageHashes:
         first = min(-offset % HASH_PAGE_BYTES, len(content))
         last = len(content) if stop == self._byte_count else max(len(content) - stop % HASH_PAGE_BYTES, first)
         pages = [content[start : start + HASH_PAGE_BYTES] for start in range(first, last, HASH_PAGE_BYTES)]
-        hashes = np.array(list(map(xxhash.xxh3_64_intdigest, pages)), "<u8")
+        hashes = _hash_pages(pages)
         with self._lock:
             if stop > self._byte_count:
                 self.has_conflict |= bool(content)
@@ -51,14 +55,14 @@ class PageHashes:
         """Return the byte ranges that must be read before `compute_hash` covers all that was read of these pages."""
         is_missing = self._build_mask(page_ranges)
         with self._lock:
-            is_complete = self._is_hashed.copy()
+            is_complete = np.array(self._is_hashed, bool)
             is_complete[list(self._fragments)] = False
         return self._convert_mask(is_missing & ~is_complete)
 
     def find_used_blocks(self, blocks: Sequence[HashBlock]) -> list[HashBlock] | None:
         """Return some of `blocks` that contain every byte that was read, or None if there are none."""
         with self._lock:
-            is_used = self._is_hashed.copy()
+            is_used = np.array(self._is_hashed, bool)
             is_used[list(self._fragments)] = True
         return _cover_pages(is_used, blocks)
 
@@ -71,16 +75,18 @@ class PageHashes:
         return ranges if blocks is None else self._convert_mask(self._build_mask(block.pages for block in blocks))
 
     def compute_hash(self, pages: range) -> str:
-        return xxhash.xxh3_64_hexdigest(self._hashes[pages.start : pages.stop].data)
+        return xxhash.xxh3_64_hexdigest(self._hashes[_HASH_BYTES * pages.start : _HASH_BYTES * pages.stop])
 
     def compute_fingerprint(self) -> str:
         return PAGED_PREFIX + format_fingerprint(self._byte_count, self.compute_hash(self.pages))
 
-    def _store_pages(self, first_page: int, pages: list[memoryview], hashes: np.ndarray) -> None:
-        selected = slice(first_page, first_page + len(pages))
-        self.has_conflict |= bool((self._is_hashed[selected] & (self._hashes[selected] != hashes)).any())
-        self._hashes[selected], self._is_hashed[selected] = hashes, True
-        for page in self._fragments.keys() & range(selected.start, selected.stop):
+    def _store_pages(self, first_page: int, pages: list[memoryview], hashes: bytes) -> None:
+        stop_page, start = first_page + len(pages), _HASH_BYTES * first_page
+        if 1 in (was_hashed := self._is_hashed[first_page:stop_page]):
+            is_other = np.frombuffer(self._hashes, "<u8", len(pages), start) != np.frombuffer(hashes, "<u8")
+            self.has_conflict |= bool(is_other[np.array(was_hashed, bool)].any())
+        self._hashes[start : start + len(hashes)], self._is_hashed[first_page:stop_page] = hashes, b"\1" * len(pages)
+        for page in self._fragments.keys() & range(first_page, stop_page):
             content = bytes(pages[page - first_page])
             self.has_conflict |= not all(content.startswith(item, start) for start, item in self._fragments.pop(page))
 
@@ -95,7 +101,7 @@ class PageHashes:
                 return
             joined += fragment[len(joined) - start :]
         if len(joined) == min(HASH_PAGE_BYTES, self._byte_count - page * HASH_PAGE_BYTES):
-            self._store_pages(page, [memoryview(joined)], np.array([xxhash.xxh3_64_intdigest(joined)], "<u8"))
+            self._store_pages(page, pages := [memoryview(joined)], _hash_pages(pages))
 
     def _build_mask(self, page_ranges: Iterable[range]) -> np.ndarray:
         mask = np.zeros(len(self.pages), bool)
@@ -107,6 +113,10 @@ class PageHashes:
         edges = np.flatnonzero(np.diff(mask, prepend=False, append=False))
         bounds = np.minimum(edges * HASH_PAGE_BYTES, self._byte_count).tolist()
         return list(zip(bounds[::2], bounds[1::2], strict=True))
+
+
+def _hash_pages(pages: list[memoryview]) -> bytes:
+    return struct.pack(f"<{len(pages)}Q", *map(xxhash.xxh3_64_intdigest, pages))
 
 
 def _cover_pages(is_uncovered: np.ndarray, blocks: Sequence[HashBlock]) -> list[HashBlock] | None:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -194,7 +195,13 @@ class MachineDriver:
 
     async def _hash_files(self, files: FileWatcher) -> None:
         """A file that cannot be read delays no other, and is read again until it can."""
-        cache = FingerprintCache(count_bytes=self._count_root_bytes)
+        loop, is_idle = asyncio.get_running_loop(), asyncio.Event()
+
+        def report_idle() -> None:
+            with suppress(RuntimeError):  # The event loop is closed.
+                loop.call_soon_threadsafe(is_idle.set)
+
+        cache = FingerprintCache(report_idle, self._count_root_bytes)
         requests = dict[tuple[str, FileEntry], FingerprintRequest]()
 
         def poll_results(added: list[tuple[str, FileEntry]]) -> dict[tuple[str, FileEntry], RootHash]:
@@ -212,6 +219,7 @@ class MachineDriver:
                 pause_seconds = max(TIMER_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - start_time))
                 if results:
                     await self.call_machine(partial(RetrainMachine.set_file_fingerprints, results=results))
-                await asyncio.sleep(min(pause_seconds, POLL_SECONDS))
+                await wait_for_event(is_idle, min(pause_seconds, POLL_SECONDS))
+                is_idle.clear()
         finally:
             cache.poll_results([])
