@@ -27,7 +27,8 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
-from detnewton.data.remote_parquet import read_tail
+from detnewton.data.parquet_pages import may_have_large_pages
+from detnewton.data.remote_parquet import measure_footer, read_tail
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
@@ -245,7 +246,10 @@ def _measure_file_pages(
     byte_counts = [0]
     if categorical_names or numeric_names:
         with suppress(InputError), translate_read_errors(f"file {file.path}"):
-            table = open_stored_table(file, DETECTED_DIALECT)
+            if not may_have_large_pages((tail := read_tail(file))[-measure_footer(file, tail) :]):
+                report_progress()
+                return BatchSizes()
+            table = open_stored_table(msgspec.structs.replace(file, tail=tail), DETECTED_DIALECT)
             vector_names = {name.rpartition("[")[0] for name in (*categorical_names, *numeric_names) if "[" in name}
             text_names, other_names = (
                 set(map(table.resolve_name, names)).intersection(table.schema.names)

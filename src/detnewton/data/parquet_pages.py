@@ -23,6 +23,7 @@ _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,),
 """`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
 _PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
 """Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
+_MIN_CHUNK_METADATA_BYTES = 8
 _DICTIONARY_PAGE = 2
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
@@ -285,6 +286,14 @@ def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator
             return
         yield headers[0].tolist()
         start += header_size + int(headers[0, 2])
+
+
+def may_have_large_pages(footer: bytes) -> bool:
+    """If not, `ParquetLayout` measures no page. This is much faster than opening the file with Arrow."""
+    sizes = _read_records(
+        np.frombuffer(footer, np.uint8), _CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
+    )
+    return not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
 
 
 def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
