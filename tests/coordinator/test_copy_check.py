@@ -322,7 +322,7 @@ def test_copy_is_allocated_without_a_report_unless_no_load_can_verify_what_it_st
     assert bool(retrain.list_tasks()) == (obstacle == "none")
     retrain.send_report("a", VALID)
     assert retrain.list_tasks() == {("a", combine_fingerprints([VALID]))}
-    assert retrain.list_instructions(Allocate)[0].allocations[0].tasks[0].split.file.fingerprint == VALID
+    assert list(retrain.list_instructions(Allocate)[0].allocations[0].fingerprints.values()) == [[VALID]]
 
 
 def test_footer_verifies_the_feature_names_and_the_task_has_the_block_list():
@@ -333,8 +333,8 @@ def test_footer_verifies_the_feature_names_and_the_task_has_the_block_list():
         retrain.send_report(name, footers={FILE.path: footer})
         assert bool(retrain.list_tasks()) == (name == "new")
     assert retrain.list_readers() == ["new"] and b"new" in retrain.members.supervisor.collector.request.columns
-    split = retrain.list_instructions(Allocate)[0].allocations[0].tasks[0].split
-    assert split.file.fingerprint == f"{VALID} {row_region} {footer_region}"
+    allocation = retrain.list_instructions(Allocate)[0].allocations[0]
+    assert allocation.fingerprints == {allocation.tasks[0].key: [f"{VALID} {row_region} {footer_region}"]}
 
 
 def test_sequential_fingerprint_of_a_manifest_is_compared_with_that_kind():

@@ -176,11 +176,12 @@ class CopyCheck:
 
     def attach_fingerprints(self, allocation: Allocation) -> Allocation:
         """Return `allocation` with the fingerprints and blocks that its worker compares its reads with."""
-        worker, tasks = self._workers[allocation.worker], list(allocation.tasks)
-        for index, task in enumerate(tasks):
-            if task.split and (task.fingerprint_digest or self.comparisons[task.age].catalog.block_lists):
-                tasks[index] = replace(task, split=self.comparisons[task.age].attach_fingerprints(worker, task.split))
-        return replace(allocation, tasks=tasks)
+        fingerprints = {
+            task.key: self.comparisons[task.age].list_fingerprints(self._workers[allocation.worker], task.split)
+            for task in allocation.tasks
+            if task.split and (task.fingerprint_digest or self.comparisons[task.age].catalog.block_lists)
+        }
+        return replace(allocation, fingerprints=fingerprints)
 
     def contradicts_table(self, table: SplitTable) -> bool:
         if any(map(SnapshotComparison.has_other_byte_counts, self.comparisons, table.tables)):

@@ -2,8 +2,6 @@
 
 from collections import ChainMap, defaultdict
 
-from msgspec.structs import replace
-
 from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.splits import FileEntry, Split
@@ -115,16 +113,16 @@ class SnapshotComparison:
             return file.fingerprint
         return self.verdicts[file.shard].expected_fingerprints.get(file.path, "") if file.shard in self.verdicts else ""
 
-    def attach_fingerprints(self, worker: Worker, split: Split) -> Split:
-        """Return `Task.split`: each file has its expected fingerprint, then a space and the blocks that are needed."""
-        files = []
+    def list_fingerprints(self, worker: Worker, split: Split) -> list[str]:
+        """Return the item of `Allocation.fingerprints`."""
+        fingerprints = []
         for file in split.files:
             fingerprint = file.fingerprint if worker in self.root_readers else self.get_expected_fingerprint(file)
             block_list = self.catalog.block_lists.get(fingerprint, "")
             if not block_list and file.shard in self.verdicts:
                 block_list = self.verdicts[file.shard].root_block_lists.get(fingerprint, "")
-            files.append(replace(file, fingerprint=f"{fingerprint} {select_regions(block_list, split)}".rstrip()))
-        return replace(split, file=files[0], packed_files=tuple(files[1:]))
+            fingerprints.append(f"{fingerprint} {select_regions(block_list, split)}".rstrip())
+        return fingerprints
 
     def is_verified(self, worker: Worker, file: FileEntry) -> bool:
         verdict = self.verdicts.get(file.shard)

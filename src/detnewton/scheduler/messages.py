@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import FileEntry, Split, SplitSize
@@ -109,10 +110,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age: int
     key: int
     split: Split | None
-    """None if the worker knows the split of `key`, and need not report a summary that it has reported before.
-
-    Each `FileEntry.fingerprint` is the expected one, and may be followed by a space and a block list.
-    """
+    """None if the worker knows the split of `key`, and need not report a summary that it has reported before."""
     fingerprint_digest: int = 0
     """`combine_fingerprints` of what the worker's copies must have, or 0 if it must read the root's files."""
 
@@ -120,6 +118,8 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """A worker's tasks, in the order of loading. In a later request, the backups end and the others are PRIMARY."""
 
+    fingerprints: dict[int, list[str]] = {}
+    """By `Task.key`, for tasks with a split: each file's expected fingerprint, then a space and any block list."""
     worker: str
     number: int
     layout_id: str
@@ -162,6 +162,16 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     capacity: int = 0
     failures: dict[int, SplitFailure] = {}
     """By split index. A failure ends its attempt."""
+
+
+def apply_fingerprints(split: Split, fingerprints: list[str] | None) -> Split:
+    """Return `split` with an item of `Allocation.fingerprints` in its files."""
+    if not fingerprints:
+        return split
+    file, *packed_files = (
+        replace(file, fingerprint=item) for file, item in zip(split.files, fingerprints, strict=True)
+    )
+    return replace(split, file=file, packed_files=tuple(packed_files))
 
 
 def compute_split_key(snapshot: str, split: Split) -> int:

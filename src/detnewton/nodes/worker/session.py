@@ -29,6 +29,7 @@ from detnewton.scheduler.messages import (
     Task,
     TaskRole,
     WorkerProgress,
+    apply_fingerprints,
 )
 
 _IDLE_REPORT_FACTOR = 3
@@ -147,7 +148,8 @@ class Session:
             self._memory.unconfirmed_keys.difference_update(task.key for task in allocation.tasks)
             for task in allocation.tasks:
                 if task.split is not None:
-                    self._memory.splits[task.key] = self.assignment.snapshots[task.age], task.split
+                    split = apply_fingerprints(task.split, allocation.fingerprints.get(task.key))
+                    self._memory.splits[task.key] = self.assignment.snapshots[task.age], split
                     self._memory.content_hashes.pop(task.key, None)
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, now: float) -> None:
