@@ -14,6 +14,13 @@ from detnewton.model import Model
 MAX_BODY_BYTES = 8 * 1024 * 1024
 MAX_COLUMN_NAME_BYTES = 1024
 """Of `label`, `weight` and `offset`."""
+HEARTBEAT_SECONDS = 1.5
+HEARTBEAT_OPTION = "detnewton-heartbeat"
+"""In a long poll's `Connection` header, it requests heartbeats. An HTTP proxy, which may drop them, removes it."""
+HEARTBEAT_HEADER = "X-Detnewton-Heartbeat-Seconds"
+"""In the response to a long poll whose `HEARTBEAT_OPTION` has reached the replica."""
+EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
+"""Marks a write that is forwarded to the leader, and the leader's response to a long poll."""
 MAX_WAIT_SECONDS = 300.0
 MAX_LIST_LENGTH = 200
 MAX_SHARD_COUNT = 10_000

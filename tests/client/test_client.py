@@ -216,7 +216,7 @@ def test_unavailable_error_names_each_replica_and_its_cause(start_replica, refus
 
 
 def test_follow_models_outlasts_an_outage(start_replica, caplog, monkeypatch):
-    monkeypatch.setattr("detnewton.client.client.LONG_POLL_SECONDS", 0.0)
+    monkeypatch.setattr("detnewton.client.failover.SHORT_POLL_SECONDS", 0.0)
     replica = start_replica(1)
     models = Client(replica.url, TOKEN, timeout_seconds=0).follow_models()
     assert next(models).version == 1
@@ -292,3 +292,10 @@ def test_import_loads_no_worker_library():
     script = "import sys; from detnewton import Client, Model; print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
     assert not {"numpy", "numba", "pyarrow", "scipy", "aiohttp", "cryptography"} & set(modules)
+
+
+def test_polls_stay_short_without_heartbeats(start_replica):
+    replica = start_replica(3)
+    client = Client(replica.url, TOKEN)
+    assert [client.wait_for_model().version for _ in range(2)] == [3, 3]
+    assert [parse_qs(urlsplit(target).query)["wait"] for target in replica.targets] == [["1.000"]] * 2

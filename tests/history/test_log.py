@@ -253,3 +253,24 @@ async def test_every_caller_waits_until_the_saved_version_is_indexed(
     assert await second == 2
     assert replica.log.get_channel(Channel.PUBLISHED).version == 1
     await asyncio.wait([first])
+
+
+async def test_p4_waiting_reader_is_not_answered_from_a_store_read_that_started_earlier(start_replicas):
+    leader, follower, _ = await start_replicas()
+    has_read, is_released = asyncio.Event(), asyncio.Event()
+
+    async def delay_first_version(send_request):
+        if (result := await send_request()) is not None and not has_read.is_set():
+            has_read.set()
+            await is_released.wait()
+        return result
+
+    follower.store.on_read = delay_first_version
+    await leader.append_commit()
+    await has_read.wait()
+    for _ in range(2):
+        await leader.append_commit()
+    waiter = asyncio.create_task(follower.log.wait_for_channel(Channel.LATEST, 0, 600))
+    await asyncio.sleep(0)
+    is_released.set()
+    assert (await waiter).version == 3

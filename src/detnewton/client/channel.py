@@ -47,9 +47,9 @@ class ChannelReader:
         return self._record_response(response)
 
     def poll_model(self, after: int, wait_seconds: float) -> Model | None:
-        """Return a model above version `after`, or None if there is none within `wait_seconds`."""
+        """Return a model above version `after`, or None after one poll of at most `wait_seconds`."""
         query = {**self._query, "after": max(after, self.get_seen_version() - 1)}
-        response = self._pool.read(self._path, query, wait_seconds=wait_seconds)
+        response = self._pool.poll(self._path, query, wait_seconds)
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 
     def _record_response(self, response: HttpResponse) -> Model:

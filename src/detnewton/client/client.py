@@ -13,16 +13,13 @@ from detnewton import api
 from detnewton.client.channel import ChannelReader
 from detnewton.client.endpoint import Endpoint
 from detnewton.client.errors import CertificateError, UnavailableError
-from detnewton.client.failover import ReplicaPool
+from detnewton.client.failover import SHORT_POLL_SECONDS, ReplicaPool
 from detnewton.errors import InputError
 from detnewton.formats.reports import RoundSummary
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
 
 logger = logging.getLogger(__name__)
-
-LONG_POLL_SECONDS = 1.0
-"""Short, because a replica that goes silent during a long poll is noticed only when the poll times out."""
 
 ChannelName = Literal["published", "latest"]
 
@@ -77,7 +74,7 @@ class Client:
         logged_cause = ""
         while True:
             try:
-                model = self._get_channel(channel).poll_model(after, LONG_POLL_SECONDS)
+                model = self._get_channel(channel).poll_model(after, math.inf)
             except CertificateError:
                 raise
             except UnavailableError as error:
@@ -132,7 +129,7 @@ class Client:
         return self._pool.read(_build_retrain_path(retrain_id)).decode(api.RetrainStatus)
 
     def follow_retrain(
-        self, retrain_id: str, *, timeout_seconds: float = math.inf, interval_seconds: float = LONG_POLL_SECONDS
+        self, retrain_id: str, *, timeout_seconds: float = math.inf, interval_seconds: float = SHORT_POLL_SECONDS
     ) -> Iterator[api.RetrainStatus]:
         """Yield the status after each change and at least every `interval_seconds`, until the end or the timeout."""
         cursor = None
@@ -194,7 +191,7 @@ def _build_retrain_path(retrain_id: str) -> str:
     return f"/v1/retrains/{quote(retrain_id, safe='')}"
 
 
-def _divide_wait(timeout_seconds: float, interval_seconds: float = LONG_POLL_SECONDS) -> Iterator[float]:
+def _divide_wait(timeout_seconds: float, interval_seconds: float = math.inf) -> Iterator[float]:
     """Yield the duration of each long poll until `timeout_seconds` have passed; at least one."""
     deadline = time.monotonic() + timeout_seconds
     while True:

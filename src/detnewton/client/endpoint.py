@@ -1,11 +1,11 @@
 """HTTP requests to one replica."""
 
-import contextlib
 import http.client
 import os
 import ssl
 import time
 import weakref
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -42,6 +42,13 @@ class HttpResponse:
             return f"HTTP status {self.status}: {self.body[:200]!r}"
 
 
+class _HttpRequest(NamedTuple):
+    method: str
+    target: str
+    body: bytes | None
+    headers: Mapping[str, str]
+
+
 class _IdleConnection(NamedTuple):
     connection: http.client.HTTPConnection
     process_id: int
@@ -69,14 +76,26 @@ class Endpoint:
         weakref.finalize(self, _close_connections, self._idle_connections)
 
     def send_request(
-        self, method: str, target: str, body: bytes | None, *, connect_seconds: float, response_seconds: float
+        self,
+        method: str,
+        target: str,
+        body: bytes | None,
+        *,
+        connect_seconds: float,
+        response_seconds: float,
+        headers: Mapping[str, str] | None = None,
     ) -> HttpResponse:
-        """Raise `OSError` or `http.client.HTTPException` unless a complete response arrives within the timeouts."""
+        """Raise `OSError` or `http.client.HTTPException` on failure. `response_seconds` limits each silence."""
+        request = _HttpRequest(method, self._path_prefix + target, body, {**self._headers, **(headers or {})})
         if connection := self._take_idle_connection():
             # The replica may have closed it, for example in a restart.
-            with contextlib.suppress(ConnectionError, ssl.SSLError):
-                return self._exchange_messages(connection, method, target, body, response_seconds)
-        return self._exchange_messages(self._create_connection(connect_seconds), method, target, body, response_seconds)
+            deadline = time.monotonic() + response_seconds
+            try:
+                return self._exchange_messages(connection, request, response_seconds)
+            except (ConnectionError, ssl.SSLError):
+                if time.monotonic() > deadline:  # The `wait` in the target of a long poll is outdated.
+                    raise
+        return self._exchange_messages(self._create_connection(connect_seconds), request, response_seconds)
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
         while True:
@@ -96,18 +115,13 @@ class Endpoint:
         )
 
     def _exchange_messages(
-        self,
-        connection: http.client.HTTPConnection,
-        method: str,
-        target: str,
-        body: bytes | None,
-        response_seconds: float,
+        self, connection: http.client.HTTPConnection, request: _HttpRequest, response_seconds: float
     ) -> HttpResponse:
         try:
             if connection.sock is None:
                 connection.connect()
             connection.sock.settimeout(response_seconds)
-            connection.request(method, self._path_prefix + target, body, self._headers)
+            connection.request(*request)
             # Otherwise its finalizer closes it, and discards a KeyboardInterrupt that is raised meanwhile.
             with connection.getresponse() as response:
                 response_body = response.read()

@@ -1,6 +1,9 @@
 """Retrying a request across replicas."""
 
+import contextlib
 import http.client
+import math
+import random
 import ssl
 import threading
 import time
@@ -11,7 +14,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from detnewton.api import Health
+from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, MAX_WAIT_SECONDS, Health
 from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -20,6 +23,11 @@ WRITE_TIMEOUT_SECONDS = 120.0
 """Submitting a retrain may read the footer of every file of the snapshot."""
 WRITE_COPY_COUNT = 3
 """An unanswered write is sent this often, at equal intervals within the client's timeout."""
+SHORT_POLL_SECONDS = 1.0
+LONG_POLL_SECONDS = (MAX_WAIT_SECONDS / 3, MAX_WAIT_SECONDS)
+"""A range, because a publication starts the polls of all clients together."""
+_RANDOM = random.SystemRandom()
+"""Processes that call `random.seed` with one value must not choose the same replica."""
 PROBE_INTERVAL_SECONDS = 0.25
 FIRST_BACKOFF_SECONDS = 0.005
 BACKOFF_GROWTH = 1.2
@@ -36,6 +44,24 @@ ERROR_TYPES: Mapping[int, type[DetnewtonError]] = {
 }
 
 
+class _EndpointOrder:
+    """The order in which requests try the replicas. The list is replaced, never changed, so threads can share it."""
+
+    def __init__(self, endpoints: list[Endpoint]) -> None:
+        self._endpoints = endpoints
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return self._endpoints
+
+    def prefer_endpoint(self, endpoint: Endpoint) -> None:
+        endpoints = self._endpoints
+        index = endpoints.index(endpoint)
+        self._endpoints = endpoints[index:] + endpoints[:index]
+
+    def demote_endpoint(self, endpoint: Endpoint) -> None:
+        self._endpoints = sorted(self._endpoints, key=lambda other: other is endpoint)
+
+
 class ReplicaPool:
     """Sends each request to the replica that last answered, and on failure to the others in turn."""
 
@@ -43,7 +69,10 @@ class ReplicaPool:
         self._endpoints = endpoints
         self._timeout_seconds = timeout_seconds
         self._request_timeout_seconds = request_timeout_seconds
-        self._preferred_index = 0
+        self._request_order = _EndpointOrder(endpoints)
+        self._poll_order = _EndpointOrder(_RANDOM.sample(endpoints, len(endpoints)))
+        self._heartbeat_seconds: dict[Endpoint, float] = {}
+        self._avoided_epoch: str | None = None
         self._has_had_response = False
 
     def read(
@@ -65,7 +94,49 @@ class ReplicaPool:
             target = f"{path}?{urlencode(parameters)}" if parameters else path
             return self._send_request(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
 
-        return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
+        return self._fail_over(self._request_order, send_read, is_stale, wait_seconds + self._timeout_seconds)
+
+    def poll(self, path: str, query: Mapping[str, object], max_wait_seconds: float) -> HttpResponse:
+        """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
+
+        Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
+        """
+        start_time = time.monotonic()
+        max_wait_seconds = min(max_wait_seconds, _RANDOM.uniform(*LONG_POLL_SECONDS))
+
+        def send_poll(endpoint: Endpoint, heartbeat_seconds: float | None = None) -> HttpResponse:
+            wait_seconds = max(0.0, start_time + max_wait_seconds - time.monotonic())
+            if heartbeat_seconds is None:
+                wait_seconds = min(wait_seconds, SHORT_POLL_SECONDS)
+            response = endpoint.send_request(
+                "GET",
+                f"{path}?{urlencode({**query, 'wait': f'{wait_seconds:.3f}'})}",
+                None,
+                connect_seconds=self._request_timeout_seconds,
+                response_seconds=self._request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
+                headers={"Connection": HEARTBEAT_OPTION},
+            )
+            if interval := response.headers[HEARTBEAT_HEADER]:
+                self._heartbeat_seconds[endpoint] = float(interval)
+            return response
+
+        order, response = self._poll_order, None
+        endpoint = order.list_endpoints()[0]
+        if heartbeat_seconds := self._heartbeat_seconds.get(endpoint):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                response = send_poll(endpoint, heartbeat_seconds)
+            if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                response = None
+                self._heartbeat_seconds.pop(endpoint, None)
+                order.demote_endpoint(endpoint)
+        if response is None:
+            timeout_seconds = min(max_wait_seconds, SHORT_POLL_SECONDS) + self._timeout_seconds
+            response = self._fail_over(order, send_poll, lambda response: False, timeout_seconds)
+        # Once for each epoch, because the leader may be the only replica that this client can reach.
+        if (epoch := response.headers[EPOCH_HEADER]) not in (None, self._avoided_epoch):
+            self._avoided_epoch = epoch
+            order.demote_endpoint(order.list_endpoints()[0])
+        return _check_status(response)
 
     def write(
         self, method: str, path: str, body: object = None, query: Mapping[str, object] | None = None
@@ -85,7 +156,7 @@ class ReplicaPool:
             target = f"{path}?{urlencode(parameters)}" if parameters else path
             return self._send_monitored_request(endpoint, method, target, encoded_body)
 
-        return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
+        return self._fail_over(self._request_order, send_write, lambda response: False, self._timeout_seconds)
 
     def _send_monitored_request(self, endpoint: Endpoint, method: str, target: str, body: bytes | None) -> HttpResponse:
         """Wait up to `WRITE_TIMEOUT_SECONDS`, but only while the replica answers probes: it may be paused meanwhile.
@@ -118,17 +189,18 @@ class ReplicaPool:
         )
 
     def _fail_over(
-        self, send: Callable[[Endpoint], HttpResponse], is_stale: Callable[[HttpResponse], bool], timeout_seconds: float
+        self,
+        order: _EndpointOrder,
+        send: Callable[[Endpoint], HttpResponse],
+        is_stale: Callable[[HttpResponse], bool],
+        timeout_seconds: float,
     ) -> HttpResponse:
         """Try every replica at least once, and repeat until `timeout_seconds` have passed."""
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds, is_any_trusted = FIRST_BACKOFF_SECONDS, False
         while True:
             failures, untrusted_count = [], 0
-            first_index = self._preferred_index
-            for offset in range(len(self._endpoints)):
-                index = (first_index + offset) % len(self._endpoints)
-                endpoint = self._endpoints[index]
+            for endpoint in order.list_endpoints():
                 try:
                     response = send(endpoint)
                 except (OSError, http.client.HTTPException) as error:
@@ -142,7 +214,7 @@ class ReplicaPool:
                 elif is_stale(response):
                     failures.append(f"{endpoint.url}: its version is below one that this client has seen")
                 else:
-                    self._preferred_index = index
+                    order.prefer_endpoint(endpoint)
                     return _check_status(response)
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (

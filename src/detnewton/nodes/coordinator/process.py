@@ -5,13 +5,10 @@ import logging
 import math
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
-from ssl import SSLContext
-
-from aiohttp import web
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http.application import create_application
+from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
@@ -19,17 +16,13 @@ from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
-from detnewton.security.http import create_peer_session, create_runner
+from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
 from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.service import open_consensus
 
 logger = logging.getLogger(__name__)
-
-LISTEN_BACKLOG = 4096
-SHUTDOWN_SECONDS = 0.05
-"""How long requests in progress may delay the exit. Most are long polls, which another replica can answer."""
 
 
 def run_coordinator(config: DeploymentConfig, name: str, *, force_recovery: bool = False) -> None:
@@ -95,22 +88,6 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
             peer_session=session,
             certificate_expiry_time=expiry_time if credentials.tls else math.inf,
         )
-        await stack.enter_async_context(_serve_http(create_application(replica, credentials), host, port, ssl_context))
+        await stack.enter_async_context(serve_http(create_application(replica, credentials), host, port, ssl_context))
         logger.info("listening", extra={"url": identity.url})
         yield replica
-
-
-@asynccontextmanager
-async def _serve_http(
-    application: web.Application, host: str, port: int, ssl_context: SSLContext | None
-) -> AsyncIterator[None]:
-    runner = create_runner(application, SHUTDOWN_SECONDS)
-    await runner.setup()
-    try:
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG).start()
-        except OSError as error:
-            raise InputError(f"cannot listen on {host}:{port}: {error}") from error
-        yield
-    finally:
-        await runner.cleanup()

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import aiohttp
@@ -15,8 +15,10 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.handover import resign_when_isolated
+from detnewton.nodes.coordinator.heartbeats import HeartbeatSender
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
+from detnewton.nodes.coordinator.versions import TrainingDateCache
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import HistoryUnavailableError
@@ -45,6 +47,9 @@ class Replica:
     certificate_expiry_time: float = math.inf
     log: VersionLog | None = None
     """None while the replica recovers."""
+    heartbeats: HeartbeatSender = field(init=False)
+    training_dates: TrainingDateCache = field(init=False)
+    """Both are set with `log`."""
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
@@ -67,7 +72,7 @@ class Replica:
                 break
             except UNAVAILABLE_ERRORS:
                 await asyncio.sleep(CONFIRMATION_RETRY_SECONDS)
-        self.log = log
+        self.log, self.heartbeats, self.training_dates = log, HeartbeatSender(log), TrainingDateCache(log)
         await self.leader.run(log)
 
     def require_log(self) -> VersionLog:

@@ -32,6 +32,7 @@ from detnewton.storage.archive.errors import (
     UploadTooLargeError,
 )
 from detnewton.storage.archive.follower import Follower
+from detnewton.storage.archive.waiters import ChannelWaiters
 from detnewton.storage.consensus.store import Condition, Writes
 
 logger = logging.getLogger(__name__)
@@ -57,6 +58,7 @@ class VersionLog:
         self._archive = archive
         self._follower = follower
         self._appender = appender
+        self._waiters = ChannelWaiters(follower)
 
     @property
     def cluster_id(self) -> str:
@@ -101,23 +103,14 @@ class VersionLog:
         self, channel: Channel, after: int, timeout_seconds: float, model_name: str = DEFAULT_MODEL
     ) -> Entry | None:
         """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`."""
-        deadline = asyncio.get_running_loop().time() + timeout_seconds
-        await self._follower.confirm_head()
-        has_timed_out = timeout_seconds <= 0
-        while (entry := self.get_channel(channel, model_name)) is None or entry.version <= after:
-            if has_timed_out:
-                return None
-            try:
-                async with asyncio.timeout_at(deadline):
-                    await self.changes.get_next_change().wait()
-            except TimeoutError:
-                has_timed_out = True
-            if has_timed_out or not self._follower.is_confirmed:
-                await self._follower.confirm_head()
-        return entry
+        return await self._waiters.wait_for_entry(channel, model_name, after, timeout_seconds)
 
     async def read_version(self, version: int) -> Entry | None:
         await self._follower.confirm_head()
+        return await self.read_confirmed_version(version)
+
+    async def read_confirmed_version(self, version: int) -> Entry | None:
+        """Return `version` if the last confirmed head covers it. Versions are immutable, so this needs no quorum."""
         entry = await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
         return None if entry is None or entry.is_placeholder else entry
 

@@ -7,7 +7,7 @@ from http import HTTPStatus
 import aiohttp
 from aiohttp import hdrs, web
 
-from detnewton.api import ErrorCode
+from detnewton.api import EPOCH_HEADER, ErrorCode
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
 from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
@@ -17,8 +17,6 @@ from detnewton.storage.consensus.election import LeaderRecord
 
 WriteHandler = Callable[[Call, LeaderTerm], Awaitable[web.Response]]
 
-EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
-"""Marks a forwarded request. One that lay in a paused leader's socket is refused by any later term."""
 LEADER_WAIT_SECONDS = 10.0
 RETRY_SECONDS = 0.02
 FORWARD_TIMEOUT = aiohttp.ClientTimeout(total=120.0, connect=2.0)
@@ -28,6 +26,7 @@ async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
     """Run `handler` here or forward the request, waiting up to `LEADER_WAIT_SECONDS` for a leader that can write."""
     replica, loop = call.replica, asyncio.get_running_loop()
     if (epoch := call.request.headers.get(EPOCH_HEADER)) is not None:
+        # A forwarded request that lay in a paused leader's socket is refused by any later term.
         if replica.leader.term is None or str(replica.leader.term.epoch) != epoch:
             raise ApiError(ErrorCode.UNAVAILABLE, f"replica {replica.identity.name} does not lead epoch {epoch[:20]}")
         return await handler(call, replica.leader.term)

@@ -1,8 +1,19 @@
 """Handlers for models and rounds."""
 
-from aiohttp import web
+from contextlib import nullcontext
 
-from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, ModelDeleted, VersionList
+from aiohttp import hdrs, web
+
+from detnewton.api import (
+    EPOCH_HEADER,
+    HEARTBEAT_HEADER,
+    HEARTBEAT_OPTION,
+    HEARTBEAT_SECONDS,
+    MAX_WAIT_SECONDS,
+    ErrorCode,
+    ModelDeleted,
+    VersionList,
+)
 from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
@@ -10,22 +21,20 @@ from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.versions import describe_version, read_trained_entry
+from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
-from detnewton.storage.archive.log import VersionLog
 
 
 def create_model_response(entry: Entry) -> web.Response:
     return create_json_response(entry.model_json)
 
 
-async def _answer_model_query(
-    log: VersionLog, entry: Entry | None, query: VersionQuery, absence_message: str
-) -> web.Response:
+async def _answer_model_query(call: Call, entry: Entry | None, absence_message: str) -> web.Response:
     """`Last-Modified` is the time of training, from which clients compute the model's age."""
+    query: VersionQuery = call.query
     if entry is not None and entry.version > (query.after or 0):
         response = create_model_response(entry)
-        response.last_modified = int((await read_trained_entry(log, entry)).committed_at)
+        response.headers[hdrs.LAST_MODIFIED] = await call.replica.training_dates.read_date(entry.version)
         return response
     if query.after is not None:
         return web.Response(status=204)
@@ -34,10 +43,18 @@ async def _answer_model_query(
 
 async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
     query: ModelQuery = call.query
-    log = call.replica.require_log()
-    entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
+    replica, transport = call.replica, call.request.transport
+    log = replica.require_log()
+    has_heartbeats = HEARTBEAT_OPTION in call.request.headers.get(hdrs.CONNECTION, "")
+    with replica.heartbeats.register_transport(transport) if has_heartbeats and transport else nullcontext():
+        entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
     subject = "model" if query.model == DEFAULT_MODEL else f"version of model {query.model!r}"
-    return await _answer_model_query(log, entry, query, f"there is no {channel} {subject} yet")
+    response = await _answer_model_query(call, entry, f"there is no {channel} {subject} yet")
+    if has_heartbeats:
+        response.headers[HEARTBEAT_HEADER] = str(HEARTBEAT_SECONDS)
+    if query.wait and replica.leader.term is not None:
+        response.headers[EPOCH_HEADER] = str(replica.leader.term.epoch)
+    return response
 
 
 async def get_published_model(call: Call) -> web.Response:
@@ -58,7 +75,7 @@ async def get_model(call: Call) -> web.Response:
         raise ApiError(
             ErrorCode.NOT_FOUND, f"version {version} belongs to model {entry.model_name!r}, not {query.model!r}"
         )
-    return await _answer_model_query(log, entry, query, f"version {version} does not exist")
+    return await _answer_model_query(call, entry, f"version {version} does not exist")
 
 
 async def get_round(call: Call) -> web.Response:
