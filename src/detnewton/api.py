@@ -19,6 +19,8 @@ HEARTBEAT_OPTION = "detnewton-heartbeat"
 """In a long poll's `Connection` header, it requests heartbeats. An HTTP proxy, which may drop them, removes it."""
 HEARTBEAT_HEADER = "X-Detnewton-Heartbeat-Seconds"
 """In the response to a long poll whose `HEARTBEAT_OPTION` has reached the replica."""
+UNCONFIRMED_HEADER = "X-Detnewton-Unconfirmed"
+"""In a response to `allow_unconfirmed` from a replica without a quorum: a newer version may exist."""
 EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
 """Marks a write that is forwarded to the leader, and the leader's response to a long poll."""
 MAX_WAIT_SECONDS = 300.0

@@ -71,6 +71,12 @@ class ModelQuery(VersionQuery, frozen=True):
     model: ModelName = DEFAULT_MODEL
 
 
+class PublishedModelQuery(ModelQuery, frozen=True):
+    allow_unconfirmed: Annotated[
+        bool, Meta(description="Without a quorum, answer with the last known model and `X-Detnewton-Unconfirmed`.")
+    ] = False
+
+
 class NumberedModelQuery(VersionQuery, frozen=True):
     model: Annotated[ModelName, Meta(description="Answer 404 if the version is another model's.")] | None = None
 
@@ -123,7 +129,8 @@ ROUTES = (
     Route("list_versions", "GET", "/v1/models", Access.READER,
           "List one model's versions", VersionList, query_type=VersionListQuery),
     Route("get_published_model", "GET", "/v1/models/published", Access.READER,
-          "Get or long-poll the model in service; 204 if none is above `after`", Model, query_type=ModelQuery),
+          "Get or long-poll the model in service; 204 if none is above `after`",
+          Model, query_type=PublishedModelQuery),
     Route("get_latest_model", "GET", "/v1/models/latest", Access.READER,
           "Get or long-poll the newest round's model; 204 if none is above `after`", Model, query_type=ModelQuery),
     Route("revert_model", "POST", "/v1/models/revert", Access.OPERATOR,

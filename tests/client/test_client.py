@@ -16,7 +16,7 @@ import msgspec
 import pytest
 
 from detnewton import Client, InputError, Model
-from detnewton.api import Health
+from detnewton.api import UNCONFIRMED_HEADER, Health
 from detnewton.client import CertificateError, NotFoundError, UnavailableError
 from detnewton.client.endpoint import HttpResponse
 from detnewton.client.failover import ReplicaPool
@@ -49,7 +49,9 @@ class ReplicaHandler(BaseHTTPRequestHandler):
         after = int(parse_qs(urlsplit(self.path).query).get("after", ["-1"])[0])
         if self.headers["Authorization"] != f"Bearer {TOKEN}":
             self.send_json(401, {"error": "unauthenticated", "message": "the token is not valid"})
-        elif replica.mode == "unavailable":
+        elif replica.mode == "unavailable" or (
+            replica.mode == "unconfirmed" and ("allow_unconfirmed=true" not in self.path or replica.version <= after)
+        ):
             self.send_json(503, {"error": "unavailable", "message": "no quorum"})
         elif replica.mode == "paused":
             replica.is_resumed.wait()
@@ -91,6 +93,8 @@ class ReplicaHandler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Last-Modified", formatdate(time.time() - 7200, usegmt=True))
         self.send_header("Content-Length", len(body))
+        if self.server.mode == "unconfirmed":
+            self.send_header(UNCONFIRMED_HEADER, "true")
         self.end_headers()
         self.wfile.write(body[: len(body) // 2] if self.server.mode == "truncates" else body)
 
@@ -299,3 +303,55 @@ def test_polls_stay_short_without_heartbeats(start_replica):
     client = Client(replica.url, TOKEN)
     assert [client.wait_for_model().version for _ in range(2)] == [3, 3]
     assert [parse_qs(urlsplit(target).query)["wait"] for target in replica.targets] == [["1.000"]] * 2
+
+
+def test_unconfirmed_read_takes_the_newest_answer_and_prefers_a_confirmed_one(start_replica, silent_url):
+    old, new, other = start_replica(3, "unconfirmed"), start_replica(5, "unconfirmed"), start_replica(5, "unavailable")
+    urls = [old.url, silent_url, new.url, other.url]
+    client = Client(urls, TOKEN, allow_unconfirmed=True, request_timeout_seconds=1)
+    assert (client.get_model().version, client.is_model_confirmed()) == (5, False)
+    new.mode = "unavailable"
+    assert client.get_model().version == 5
+    new.mode, other.mode = "unconfirmed", "current"
+    assert (client.get_model().version, client.is_model_confirmed()) == (5, True)
+
+
+def test_client_starts_from_the_cache_and_never_below_it(start_replica, tmp_path):
+    replica = start_replica(4)
+    models = Client(replica.url, TOKEN, cache_directory=tmp_path).follow_models()
+    for replica.version in (4, 5):
+        assert next(models).version == replica.version
+    assert [path.name for path in tmp_path.glob("*/*")] == ["5"]
+    replica.version, replica.mode = 4, "unconfirmed"
+    client = Client(replica.url, TOKEN, cache_directory=tmp_path)
+    models = client.follow_models()
+    assert (next(models), client.is_model_confirmed()) == (build_model(5), False)
+    assert client.get_model_age_seconds() == pytest.approx(7200, abs=120)
+    replica.version, replica.mode = 6, "current"
+    assert (next(models).version, client.is_model_confirmed()) == (6, True)
+    replica.mode = "unavailable"
+    with pytest.raises(UnavailableError):
+        Client(replica.url, TOKEN, model="other", cache_directory=tmp_path, timeout_seconds=0).get_model()
+
+
+def test_damaged_or_unwritable_cache_does_not_stop_reads(start_replica, tmp_path, caplog):
+    replica = start_replica(5)
+    Client(replica.url, TOKEN, cache_directory=tmp_path).get_model()
+    (path,) = tmp_path.rglob("model.json")
+    path.write_bytes(path.read_bytes()[:50])
+    client = Client(replica.url, TOKEN, cache_directory=tmp_path)
+    assert client.get_model() == Model.load(path) == build_model(5)
+    replica.version = 6
+    with mock.patch("detnewton.model.write_atomically", side_effect=OSError("no space")):
+        assert client.get_model().version == 6
+    assert "cannot save version 6 in cache_directory: no space" in caplog.text
+    assert list(tmp_path.glob("*/*")) == [path.parent]
+
+
+def test_cache_hides_neither_another_deployment_nor_a_wrong_token(start_replica, tmp_path):
+    Client(start_replica(9).url, TOKEN, cache_directory=tmp_path).get_model()
+    replica = start_replica(2)
+    with pytest.raises(NotFoundError, match="has version 9, but the cluster publishes none as high"):
+        next(Client(replica.url, TOKEN, cache_directory=tmp_path).follow_models())
+    with pytest.raises(InputError, match="the token is not valid"):
+        Client(replica.url, "other", cache_directory=tmp_path).get_model()

@@ -1,15 +1,22 @@
 """Monotonic reads of one model channel."""
 
+import logging
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 
+from detnewton.api import UNCONFIRMED_HEADER
 from detnewton.client.endpoint import HttpResponse
+from detnewton.client.errors import NotFoundError, UnavailableError
 from detnewton.client.failover import ReplicaPool
+from detnewton.client.model_cache import ModelCache
 from detnewton.model import Model
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -22,7 +29,18 @@ class _CachedModel:
 class ChannelReader:
     """`published` or `latest`. No call returns a version below one that an earlier call returned."""
 
-    def __init__(self, pool: ReplicaPool, name: str, model_query: Mapping[str, object]) -> None:
+    def __init__(
+        self,
+        pool: ReplicaPool,
+        name: str,
+        model_query: Mapping[str, object],
+        allows_unconfirmed: bool = False,
+        cache: ModelCache | None = None,
+    ) -> None:
+        self.is_confirmed = False
+        """Whether a replica with a quorum has answered the last read."""
+        self._allows_unconfirmed = allows_unconfirmed
+        self._cache = cache
         self._pool = pool
         self._query = model_query
         self._path = f"/v1/models/{name}"
@@ -36,6 +54,45 @@ class ChannelReader:
         return time.monotonic() - self._newest.committed_at if self._newest else None
 
     def read_model(self) -> Model:
+        if self._allows_unconfirmed and (model := self._read_available_model()):
+            return model
+        with self._track_confirmation():
+            return self._read_confirmed_model()
+
+    @contextmanager
+    def _track_confirmation(self) -> Iterator[None]:
+        try:
+            yield
+        except UnavailableError:
+            self.is_confirmed = False
+            raise
+        self.is_confirmed = True
+
+    def _read_available_model(self) -> Model | None:
+        """Return a confirmed model if any replica has one, and otherwise the newest of the replicas and the cache."""
+        if self._cache and (cached := self._cache.load_model(self.get_seen_version())):
+            model, trained_at = cached
+            self._record_model(model, max(0.0, time.time() - trained_at))
+        seen_version = self.get_seen_version()
+        query = {**self._query, "after": max(seen_version - 1, 0), "allow_unconfirmed": "true"}
+        for response in self._pool.iterate_responses(self._path, query):
+            if response.status == HTTPStatus.NO_CONTENT:
+                if seen_version and self._cache:
+                    raise NotFoundError(
+                        f"{self._cache.directory} has version {seen_version}, but the cluster publishes none as high: "
+                        "the model was deleted, or cache_directory is another deployment's. Delete that directory"
+                    )
+                return None
+            model = self._record_response(response)
+            if UNCONFIRMED_HEADER not in response.headers:
+                self.is_confirmed = True
+                return model
+        self.is_confirmed = False
+        if self._newest:
+            logger.warning("no replica confirms that version %d is the published one", self.get_seen_version())
+        return self._newest.model if self._newest else None
+
+    def _read_confirmed_model(self) -> Model:
         seen_version = self.get_seen_version()
         if not seen_version:
             return self._record_response(self._pool.read(self._path, self._query))
@@ -48,15 +105,25 @@ class ChannelReader:
 
     def poll_model(self, after: int, wait_seconds: float) -> Model | None:
         """Return a model above version `after`, or None after one poll of at most `wait_seconds`."""
+        if self._allows_unconfirmed and (not self.is_confirmed or after < self.get_seen_version()):
+            model = self._read_available_model()
+            if model is not None and model.version > after:
+                return model
         query = {**self._query, "after": max(after, self.get_seen_version() - 1)}
-        response = self._pool.poll(self._path, query, wait_seconds)
+        with self._track_confirmation():
+            response = self._pool.poll(self._path, query, wait_seconds)
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 
     def _record_response(self, response: HttpResponse) -> Model:
-        observation = _CachedModel(response.decode(Model), time.monotonic() - _compute_age_seconds(response))
+        return self._record_model(response.decode(Model), _compute_age_seconds(response))
+
+    def _record_model(self, model: Model, age_seconds: float) -> Model:
+        """A model is in the cache before any call returns it, so that a restart does not go back in version."""
         with self._lock:
-            if self._newest is None or observation.model.version > self._newest.model.version:
-                self._newest = observation
+            if self._newest is None or model.version > self._newest.model.version:
+                if self._cache:
+                    self._cache.save_model(model, time.time() - age_seconds)
+                self._newest = _CachedModel(model, time.monotonic() - age_seconds)
             return self._newest.model
 
 

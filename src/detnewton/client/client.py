@@ -6,6 +6,7 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Literal
 from urllib.parse import quote
 
@@ -14,6 +15,7 @@ from detnewton.client.channel import ChannelReader
 from detnewton.client.endpoint import Endpoint
 from detnewton.client.errors import CertificateError, UnavailableError
 from detnewton.client.failover import SHORT_POLL_SECONDS, ReplicaPool
+from detnewton.client.model_cache import ModelCache
 from detnewton.errors import InputError
 from detnewton.formats.reports import RoundSummary
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -30,6 +32,9 @@ class Client:
     A call raises `UnavailableError` after `timeout_seconds` without a current answer from any replica. A replica
     that is silent for `request_timeout_seconds` is skipped. `ca_file` is the deployment's CA certificate, for https
     URLs. `model` names the model that the client trains, lists and follows. A client can be shared by threads.
+
+    With `allow_unconfirmed`, a read of the published model that no replica can confirm returns the newest known one.
+    `cache_directory` implies that, and keeps the published model on disk for a start at which no replica answers.
     """
 
     def __init__(
@@ -41,6 +46,8 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_seconds: float = 30.0,
         request_timeout_seconds: float = 3.0,
+        allow_unconfirmed: bool = False,
+        cache_directory: str | os.PathLike[str] | None = None,
     ) -> None:
         if not urls:
             raise InputError("urls must name at least one replica")
@@ -48,7 +55,16 @@ class Client:
         endpoints = [Endpoint(url, token, ca_path) for url in ([urls] if isinstance(urls, str) else urls)]
         self._pool = ReplicaPool(endpoints, timeout_seconds, request_timeout_seconds)
         self._model_field = {} if model == DEFAULT_MODEL else {"model": model}
-        self._channels = {name: ChannelReader(self._pool, name, self._model_field) for name in ("published", "latest")}
+        cache = (
+            None
+            if cache_directory is None
+            else ModelCache(Path(cache_directory, f"model-{quote(model, safe='')}").absolute())
+        )
+        allows_unconfirmed = allow_unconfirmed or cache is not None
+        self._channels = {
+            "published": ChannelReader(self._pool, "published", self._model_field, allows_unconfirmed, cache),
+            "latest": ChannelReader(self._pool, "latest", self._model_field),
+        }
 
     def get_model(self, version: int | ChannelName = "published") -> Model:
         """Return the model in service, the newest round's model or one version; `NotFoundError` if there is none."""
@@ -90,6 +106,10 @@ class Client:
     def get_model_age_seconds(self) -> float | None:
         """Return the time since the newest published model that this client has read was saved. Sends no request."""
         return self._channels["published"].get_age_seconds()
+
+    def is_model_confirmed(self) -> bool:
+        """Return whether a replica with a quorum answered the last read of the published model. Sends no request."""
+        return self._channels["published"].is_confirmed
 
     def list_versions(
         self, *, limit: int = 20, before: int | None = None, published_only: bool = False

@@ -7,7 +7,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from http import HTTPStatus
 from urllib.parse import urlencode
@@ -28,6 +28,7 @@ LONG_POLL_SECONDS = (MAX_WAIT_SECONDS / 3, MAX_WAIT_SECONDS)
 """A range, because a publication starts the polls of all clients together."""
 _RANDOM = random.SystemRandom()
 """Processes that call `random.seed` with one value must not choose the same replica."""
+HEDGE_DELAY_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.25
 FIRST_BACKOFF_SECONDS = 0.005
 BACKOFF_GROWTH = 1.2
@@ -95,6 +96,37 @@ class ReplicaPool:
             return self._send_request(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
 
         return self._fail_over(self._request_order, send_read, is_stale, wait_seconds + self._timeout_seconds)
+
+    def iterate_responses(self, path: str, query: Mapping[str, object]) -> Iterator[HttpResponse]:
+        """GET `path` once from each replica, and yield the responses as they arrive.
+
+        The others are asked together, as soon as the first is slow or the caller wants a second response.
+        """
+        first, *others = self._request_order.list_endpoints()
+        failures: list[OSError | http.client.HTTPException] = []
+
+        def start_read(endpoint: Endpoint) -> Future[HttpResponse]:
+            return self._start_request(
+                endpoint, "GET", f"{path}?{urlencode(query)}", None, self._request_timeout_seconds
+            )
+
+        requests = {start_read(first): first}
+        while requests:
+            for request in wait(requests, HEDGE_DELAY_SECONDS if others else None, FIRST_COMPLETED).done:
+                endpoint = requests.pop(request)
+                try:
+                    response = request.result()
+                except (OSError, http.client.HTTPException) as error:
+                    failures.append(error)
+                    continue
+                self._has_had_response = True
+                if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                    self._request_order.prefer_endpoint(endpoint)
+                    yield _check_status(response)
+            requests |= {start_read(endpoint): endpoint for endpoint in others}
+            others = []
+        if sum(map(_is_untrusted, failures)) == len(self._endpoints):
+            raise _build_certificate_error(map(str, failures))
 
     def poll(self, path: str, query: Mapping[str, object], max_wait_seconds: float) -> HttpResponse:
         """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
@@ -167,19 +199,26 @@ class ReplicaPool:
         start_time = time.monotonic()
         interval_seconds = max(self._timeout_seconds / WRITE_COPY_COUNT, self._request_timeout_seconds)
 
-        def send_request(response: Future[HttpResponse]) -> None:
-            try:
-                response.set_result(self._send_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
-            except Exception as error:
-                response.set_exception(error)
-
         while True:
             if len(responses) < min(WRITE_COPY_COUNT, 1 + (time.monotonic() - start_time) // interval_seconds):
-                responses.append(Future())
-                threading.Thread(target=send_request, args=[responses[-1]], daemon=True).start()
+                responses.append(self._start_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
             if wait(responses, PROBE_INTERVAL_SECONDS, FIRST_COMPLETED).done:
                 return next(filter(Future.done, responses)).result()
             self._send_request(endpoint, "GET", "/healthz", None, self._request_timeout_seconds)
+
+    def _start_request(
+        self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
+    ) -> Future[HttpResponse]:
+        response: Future[HttpResponse] = Future()
+
+        def send_request() -> None:
+            try:
+                response.set_result(self._send_request(endpoint, method, target, body, response_seconds))
+            except Exception as error:
+                response.set_exception(error)
+
+        threading.Thread(target=send_request, daemon=True).start()
+        return response
 
     def _send_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
@@ -205,8 +244,7 @@ class ReplicaPool:
                     response = send(endpoint)
                 except (OSError, http.client.HTTPException) as error:
                     failures.append(f"{endpoint.url}: {error}")
-                    if isinstance(error, ssl.SSLCertVerificationError):
-                        untrusted_count += error.verify_code not in _VALIDITY_PERIOD_CODES
+                    untrusted_count += _is_untrusted(error)
                     continue
                 is_any_trusted = self._has_had_response = True
                 if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
@@ -220,7 +258,7 @@ class ReplicaPool:
             if untrusted_count == len(self._endpoints) or (
                 untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)
             ):
-                raise CertificateError(f"no replica's certificate is trusted; check ca_file ({'; '.join(failures)})")
+                raise _build_certificate_error(failures)
             if is_late:
                 raise UnavailableError(f"no replica answered within {timeout_seconds:g} s ({'; '.join(failures)})")
             time.sleep(backoff_seconds)
@@ -233,6 +271,14 @@ class ReplicaPool:
         """
         is_majority = 2 * untrusted_count > len(self._endpoints)
         return is_majority and is_late if self._has_had_response else is_majority or is_late
+
+
+def _is_untrusted(error: Exception) -> bool:
+    return isinstance(error, ssl.SSLCertVerificationError) and error.verify_code not in _VALIDITY_PERIOD_CODES
+
+
+def _build_certificate_error(failures: Iterable[str]) -> CertificateError:
+    return CertificateError(f"no replica's certificate is trusted; check ca_file ({'; '.join(failures)})")
 
 
 def _convert_array(value: object) -> object:

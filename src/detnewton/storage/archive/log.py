@@ -71,6 +71,16 @@ class VersionLog:
         return self._follower.head.sequence_number
 
     @property
+    def is_confirmed(self) -> bool:
+        """Whether the last confirmation of the head succeeded."""
+        return self._follower.is_confirmed
+
+    @property
+    def has_conflict(self) -> bool:
+        """Whether the store's last head could not be accepted, so that it may belong to another history."""
+        return self._follower.problem is not None
+
+    @property
     def changes(self) -> ChangeNotifier:
         """Notified after each new commit, and after a failed confirmation."""
         return self._follower.changes

@@ -10,11 +10,12 @@ from detnewton.api import (
     HEARTBEAT_OPTION,
     HEARTBEAT_SECONDS,
     MAX_WAIT_SECONDS,
+    UNCONFIRMED_HEADER,
     ErrorCode,
     ModelDeleted,
     VersionList,
 )
-from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
+from detnewton.api_routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -23,6 +24,8 @@ from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.log import VersionLog
 
 
 def create_model_response(entry: Entry) -> web.Response:
@@ -58,7 +61,33 @@ async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
 
 
 async def get_published_model(call: Call) -> web.Response:
-    return await _get_channel_model(call, Channel.PUBLISHED)
+    query: PublishedModelQuery = call.query
+    log = call.replica.require_log()
+    if log.is_confirmed or not (entry := _get_unconfirmed_entry(log, query)):
+        try:
+            return await _get_channel_model(call, Channel.PUBLISHED)
+        except HistoryUnavailableError:
+            if not (entry := _get_unconfirmed_entry(log, query)):
+                raise
+    response = await _answer_model_query(call, entry, "")
+    response.headers[UNCONFIRMED_HEADER] = "true"
+    return response
+
+
+def _get_unconfirmed_entry(log: VersionLog, query: PublishedModelQuery) -> Entry | None:
+    """Return the publication that may answer `query` without a quorum. The absence of one always needs a quorum."""
+    if not query.allow_unconfirmed or log.has_conflict:
+        return None
+    entry = log.get_channel(Channel.PUBLISHED, query.model)
+    return entry if entry is not None and entry.version > (query.after or 0) else None
+
+
+async def read_served_version(log: VersionLog, version: int, wait_seconds: float = 0.0) -> Entry | None:
+    """Only a version that this replica has not confirmed yet needs a quorum."""
+    if not log.has_conflict and (entry := await log.read_confirmed_version(version)):
+        return entry
+    await log.wait_for_channel(Channel.HEAD, version - 1, min(wait_seconds, MAX_WAIT_SECONDS))
+    return await log.read_confirmed_version(version)
 
 
 async def get_latest_model(call: Call) -> web.Response:
@@ -67,10 +96,8 @@ async def get_latest_model(call: Call) -> web.Response:
 
 async def get_model(call: Call) -> web.Response:
     query: NumberedModelQuery = call.query
-    log, version = call.replica.require_log(), call.get_version()
-    if query.wait:
-        await log.wait_for_channel(Channel.HEAD, version - 1, min(query.wait, MAX_WAIT_SECONDS))
-    entry = await log.read_version(version)
+    version = call.get_version()
+    entry = await read_served_version(call.replica.require_log(), version, query.wait)
     if entry is not None and query.model not in (None, entry.model_name):
         raise ApiError(
             ErrorCode.NOT_FOUND, f"version {version} belongs to model {entry.model_name!r}, not {query.model!r}"
@@ -80,7 +107,7 @@ async def get_model(call: Call) -> web.Response:
 
 async def get_round(call: Call) -> web.Response:
     version = call.get_version()
-    entry = await call.replica.require_log().read_version(version)
+    entry = await read_served_version(call.replica.require_log(), version)
     if entry is None:
         raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
     if entry.summary_json is None:
