@@ -351,3 +351,7 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     """Of the last commit, with or without a version, that this replica has stored."""
     cluster_id: str | None = None
     """Changed by a restore. None while the replica has stored no commit."""
+    cluster_version: int | None = None
+    """The version of the replicas' messages and files."""
+    supported_cluster_version: int | None = None
+    """The highest one of this replica's release."""

@@ -14,26 +14,18 @@ from pathlib import Path
 
 from detnewton import Model
 from detnewton.cluster.ports import PortReservations
-from detnewton.errors import DetnewtonError
 from detnewton.security.credentials import read_token
 from detnewton.security.tls import create_client_context
 from detnewton.security.tokens import Role
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
+from tests.support.rolling_deployment import reserve_port_pair
 from tests.support.shards import build_columns, write_columns
 
 REPOSITORY = Path(__file__).parents[2]
 GUIDE = (REPOSITORY / "docs" / "deployment.md").read_text()
 BINARY_DIRECTORY = Path(sys.executable).parent
 SITES = ["east", "central", "west"]
-
-
-def reserve_port_pair(ports):
-    while True:
-        port = ports.reserve_free_port()
-        with contextlib.suppress(DetnewtonError, OverflowError):
-            ports.reserve_port(port + 1)
-            return port
 
 
 def write_spark_hour(directory, file_count, seed):

@@ -6,7 +6,8 @@ import pytest
 from aiohttp import web
 
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.nodes.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
+from detnewton.nodes.transport.frames import WorkerJoined, WorkerLeft, compute_upstream_limit
+from detnewton.nodes.transport.negotiation import CONNECT_PATH
 from detnewton.retrain.messages import Part, Rejection, RejectionReason, Submission, WorkerIdentity
 from detnewton.scheduler.messages import WorkerProgress
 from detnewton.security.authority import issue_credentials

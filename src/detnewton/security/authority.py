@@ -1,4 +1,4 @@
-"""Creates a deployment's credentials, and issues more later. Only these functions read `authority.json`."""
+"""Creates a deployment's credentials, and issues more later. No node reads `authority.json`."""
 
 import secrets
 from collections.abc import Mapping, Sequence, Set
@@ -38,10 +38,19 @@ NamedLists = Mapping[str, Sequence[str]]
 _LOOPBACK_HOSTS = ("127.0.0.1", "localhost")
 
 
+class CredentialRotation(msgspec.Struct, frozen=True):
+    tokens: dict[Role, str]
+    """The new ones."""
+    other_ca: KeyPair | None
+    """Trusted beside the one that signs: the new one until the rotation is active, and then the old one."""
+    is_active: bool = False
+
+
 class AuthoritySecrets(Secrets, frozen=True, kw_only=True):
     ca: KeyPair
     signing_key: bytes
     replica: ReplicaSecrets
+    rotation: CredentialRotation | None = None
 
 
 def has_credentials(directory: str | Path) -> bool:
@@ -69,11 +78,11 @@ def create_credentials(
     )
     authority = AuthoritySecrets(ca=create_ca(), signing_key=signing_key.private_bytes_raw(), replica=replica)
     files = {layout.get_token_path(role): f"{tokens[role]}\n" for role in (Role.OPERATOR, Role.READER)}
-    files[layout.authority_path] = _encode_secrets(authority)
+    files[layout.authority_path] = encode_secrets(authority)
     files[layout.ca_certificate_path] = authority.ca.certificate
     issued_files = _build_files(layout, authority, replicas, relays or {}, workers or {}, pools or {})
-    _write_files(files, is_durable=True)
-    _write_files(issued_files, is_durable=False)
+    write_credential_files(files, is_durable=True)
+    write_credential_files(issued_files, is_durable=False)
 
 
 def issue_credentials(
@@ -91,7 +100,7 @@ def issue_credentials(
     """
     layout = CredentialLayout(directory)
     authority = read_secrets(layout.authority_path, AuthoritySecrets)
-    _write_files(
+    write_credential_files(
         _build_files(layout, authority, replicas or {}, relays or {}, workers or {}, pools or {}), is_durable=False
     )
 
@@ -116,8 +125,8 @@ def issue_worker_credential(
         designated_shards |= set(shards) - {claims.shard for claims in issued if claims.name != name}
         designated_shards |= {claims.shard for claims in issued if claims.name == name and claims.has_designation}
     signing_key = Ed25519PrivateKey.from_private_bytes(authority.signing_key)
-    content = _encode_secrets(_sign_worker_tokens(name, shards, signing_key, designated_shards))
-    _write_files({path: content}, is_durable=False)
+    content = encode_secrets(_sign_worker_tokens(name, shards, signing_key, designated_shards))
+    write_credential_files({path: content}, is_durable=False)
     return sorted(designated_shards)
 
 
@@ -136,7 +145,7 @@ def _build_files(
         tls = layout.get_tls_files(directory)
         files[tls.certificate_path] = key_pair.certificate
         files[tls.key_path] = key_pair.key
-        files[directory / SECRETS_FILE_NAME] = _encode_secrets(node_secrets)
+        files[directory / SECRETS_FILE_NAME] = encode_secrets(node_secrets)
 
     for name, hosts in replicas.items():
         directory = layout.get_replica_directory(name)
@@ -148,13 +157,13 @@ def _build_files(
         token = sign_claims(RelayClaims(name), signing_key)
         add_node(directory, key_pair, RelaySecrets(token=token, public_key=authority.replica.public_key))
     for name, shards in workers.items():
-        files[layout.get_worker_path(name)] = _encode_secrets(_sign_worker_tokens(name, shards, signing_key))
+        files[layout.get_worker_path(name)] = encode_secrets(_sign_worker_tokens(name, shards, signing_key))
     for name, site in pools.items():
         validate_label("site", site)
         if name in workers:
             raise InputError(f"credential name {name!r} is given to both a pool and a shard's worker")
         pool = PoolToken(site, sign_claims(PoolClaims(name, site), signing_key))
-        files[layout.get_worker_path(name)] = _encode_secrets(WorkerSecrets(tokens=[], pool=pool))
+        files[layout.get_worker_path(name)] = encode_secrets(WorkerSecrets(tokens=[], pool=pool))
     return files
 
 
@@ -173,11 +182,11 @@ def _sign_worker_tokens(
     return WorkerSecrets(tokens=tokens)
 
 
-def _encode_secrets(value: Secrets) -> str:
+def encode_secrets(value: Secrets) -> str:
     return msgspec.json.encode(value).decode() + "\n"
 
 
-def _write_files(files: Mapping[Path, str], *, is_durable: bool) -> None:
+def write_credential_files(files: Mapping[Path, str], *, is_durable: bool) -> None:
     """Replace each file atomically, with mode 0600. Files that can be issued again need not be durable."""
     for path, content in files.items():
         try:

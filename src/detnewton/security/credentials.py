@@ -32,6 +32,8 @@ class ReplicaSecrets(Secrets, frozen=True, kw_only=True):
     peer_token: _Token
     token_digests: dict[Role, bytes]
     public_key: bytes
+    overlap_digests: dict[Role, bytes] = msgspec.field(default_factory=dict)
+    """Of the new tokens during a rotation."""
 
 
 class RelaySecrets(Secrets, frozen=True, kw_only=True):
@@ -70,6 +72,9 @@ class CredentialLayout:
     def get_token_path(self, role: Role) -> Path:
         return self.directory / f"{role}.token"
 
+    def get_next_token_path(self, role: Role) -> Path:
+        return self.directory / f"{role}.next.token"
+
     def get_replica_directory(self, name: str) -> Path:
         return self.directory / "replicas" / _validate_name(name)
 
@@ -94,14 +99,14 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ReplicaCredentials(NodeCredentials, frozen=True, kw_only=True):
-    token_digests: dict[Role, bytes]
+    token_digests: list[tuple[Role, bytes]]
     etcd_tls: TlsFiles
     """etcd members use TLS even if HTTP does not."""
 
     def identify_role(self, token: str) -> Role | None:
         """Return the role of an operator, reader or peer token, comparing in constant time."""
         digest = compute_token_digest(token)
-        roles = [role for role, expected in self.token_digests.items() if hmac.compare_digest(digest, expected)]
+        roles = [role for role, expected in self.token_digests if hmac.compare_digest(digest, expected)]
         return roles[0] if roles else None
 
 
@@ -138,7 +143,7 @@ def load_replica_credentials(config: SecurityConfig, name: str) -> ReplicaCreden
     secrets = read_secrets(directory / SECRETS_FILE_NAME, ReplicaSecrets)
     return ReplicaCredentials(
         token=secrets.peer_token,
-        token_digests=secrets.token_digests,
+        token_digests=[*secrets.token_digests.items(), *secrets.overlap_digests.items()],
         etcd_tls=layout.get_tls_files(directory),
         verifier=TokenVerifier(secrets.public_key, config.revoked_names),
         tls=layout.get_tls_files(directory) if config.tls else None,

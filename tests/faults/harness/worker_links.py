@@ -10,10 +10,10 @@ from functools import partial
 
 import msgspec
 
-from detnewton.nodes.transport.frames import PROTOCOL_VERSION
+from detnewton.nodes.transport.negotiation import CONNECT_PATH
 from tests.faults.harness.decoding import decode_plain
 
-UPGRADE_PREFIX = f"GET /v{PROTOCOL_VERSION}/connect".encode()
+UPGRADE_PREFIX = f"GET {CONNECT_PATH}".encode()
 _BINARY_FRAME = 0x82
 _TEXT_FRAME = 0x81
 _PONG_FRAME = 0x8A

@@ -1,16 +1,24 @@
 """`detnewton credential`"""
 
 import argparse
+from pathlib import Path
 
+from detnewton.cli.addresses import get_certificate_hosts
 from detnewton.cli.options import add_action, add_node_options
 from detnewton.cli.output import print_progress
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import InputError
 
+_NEXT_STEPS = {
+    "prepare": "then give every client ca.crt and its *.next.token, and run `credential rotate activate`",
+    "activate": "then run `credential rotate finish`",
+    "finish": "then give every client ca.crt; a restarted node refuses the old credentials",
+}
+
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.epilog = "Run it where authority.json is kept. An existing credential of the same name is replaced."
-    actions = parser.add_subparsers(required=True, metavar="ROLE")
+    actions = parser.add_subparsers(required=True, metavar="ACTION")
     pool = add_action(actions, "pool", "Issue a credential that any number of one site's workers share", issue_for_pool)
     add_node_options(pool, "the credential's name")
     pool.add_argument("--site", required=True, help="the only site for which the credential is valid")
@@ -24,6 +32,34 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     )
     relay = add_action(actions, "relay", "Issue a relay's certificate and token", issue_for_relay)
     add_node_options(relay, "the relay's name in the configuration")
+    rotate = add_action(actions, "rotate", "Replace tokens and certificates without an outage", rotate_credentials)
+    rotate.add_argument("phase", choices=_NEXT_STEPS, help="run them in this order, and restart the nodes after each")
+    rotate.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
+    rotate.add_argument(
+        "--only",
+        action="append",
+        choices=("reader", "operator", "peer", "certificates"),
+        help="with `prepare`: a token, or the CA and its certificates; repeatable (default: all)",
+    )
+
+
+def rotate_credentials(arguments: argparse.Namespace) -> None:
+    from detnewton.security.authority import issue_credentials
+    from detnewton.security.rotation import ROTATION_TARGETS, RotationPhase, rotate_authority
+
+    config, phase = load_config(arguments.config), RotationPhase(arguments.phase)
+    if arguments.only and phase is not RotationPhase.PREPARE:
+        raise InputError(f"--only belongs to `prepare`; `{phase}` continues with what that has selected")
+    rotate_authority(config.security.directory, phase, set(arguments.only or ROTATION_TARGETS))
+    issue_credentials(
+        config.security.directory,
+        replicas={coordinator.name: get_certificate_hosts(coordinator) for coordinator in config.coordinators},
+        relays={relay.name: [relay.host] for relay in config.relays},
+    )
+    print_progress(
+        f"copy ca.crt and each node's files from {config.security.directory}, and restart one node at a time"
+    )
+    print_progress(_NEXT_STEPS[phase])
 
 
 def _load_issuer_config(arguments: argparse.Namespace) -> DeploymentConfig:

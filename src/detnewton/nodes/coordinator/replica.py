@@ -24,6 +24,7 @@ from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.service import Consensus
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
@@ -105,6 +106,8 @@ class Replica:
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
             sequence_number=self.history.get_statistics().sequence_number,
+            cluster_version=self.history.get_statistics().cluster_version,
+            supported_cluster_version=CLUSTER_VERSION,
             cluster_id=self.history.get_statistics().cluster_id,
         )
 

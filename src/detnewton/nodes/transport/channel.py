@@ -18,6 +18,7 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, WebSocketError, WSCloseCode, WSMessage, WSMsgType, web
 
 from detnewton.formats.codec import decode_value, encode_value
+from detnewton.nodes.transport.negotiation import MIN_PROTOCOL_VERSION
 from detnewton.retrain.messages import RejectionReason
 
 MessageT = TypeVar("MessageT")
@@ -76,6 +77,8 @@ class MessageChannel(Generic[MessageT]):
         """When the last frame arrived."""
         self.sent_byte_count = 0
         self.received_byte_count = 0
+        self.protocol_version = MIN_PROTOCOL_VERSION
+        """As negotiated in the handshake."""
         self.on_stall: Callable[[], None] = lambda: None
         """Called repeatedly while the peer is silent and has not confirmed a message. The connection stays open."""
         self.on_liveness: Callable[[], None] = lambda: None

@@ -14,13 +14,18 @@ from detnewton.concurrency.tasks import run_in_background, run_until_first_exit
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
-    CONNECT_PATH,
     LAST_RESORT_DELAY_SECONDS,
     LAST_RESORT_PARAMETER,
     MAX_DOWNSTREAM_BYTES,
-    PROTOCOL_VERSION,
     WORKER_COUNT_HEADER,
     DownstreamMessage,
+)
+from detnewton.nodes.transport.negotiation import (
+    CONNECT_PATH,
+    MAX_VERSION_PARAMETER,
+    MIN_PROTOCOL_VERSION,
+    VERSION_HEADER,
+    get_supported_versions,
 )
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import WorkerIdentity
@@ -39,7 +44,7 @@ _STABLE_CONNECTION_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
 _REFUSAL_CAUSES = {
     401: "the credential was refused",
-    404: f"it runs another release, without protocol version {PROTOCOL_VERSION}; run one release on every node",
+    404: f"it runs another release, without protocol version {MIN_PROTOCOL_VERSION}; upgrade that node",
 }
 
 
@@ -128,6 +133,7 @@ class Dialer:
     ) -> MessageChannel[DownstreamMessage] | None:
         query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(self._uplink.references)})
         query |= {LAST_RESORT_PARAMETER: "1"} if is_last_resort else {}
+        query[MAX_VERSION_PARAMETER] = str(get_supported_versions()[-1])
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                 websocket = await self._session.ws_connect(
@@ -141,7 +147,11 @@ class Dialer:
         # aiohttp has no public way to read the handshake's headers, or to close without waiting for the peer.
         if not is_standby:
             self._peer_worker_count = int(websocket._response.headers.get(WORKER_COUNT_HEADER, 0))
-        return MessageChannel(websocket, websocket._writer.transport, DownstreamMessage, heartbeat)
+        channel = MessageChannel[DownstreamMessage](
+            websocket, websocket._writer.transport, DownstreamMessage, heartbeat
+        )
+        channel.protocol_version = int(websocket._response.headers.get(VERSION_HEADER, MIN_PROTOCOL_VERSION))
+        return channel
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each refusal, and for each outage that outlasts a normal restart."""

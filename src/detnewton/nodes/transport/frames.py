@@ -11,8 +11,6 @@ from detnewton.optimizer.task import RoundTask, count_hessian_values
 from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest, WorkerMessage
 from detnewton.scheduler.messages import Allocation
 
-PROTOCOL_VERSION = 8
-CONNECT_PATH = f"/v{PROTOCOL_VERSION}/connect"
 LAST_RESORT_PARAMETER = "last_resort"
 """In the handshake's query: the worker has no other path, so a relay accepts it even without a link to the leader."""
 LAST_RESORT_DELAY_SECONDS = 2.0

@@ -11,10 +11,9 @@ import msgspec
 from aiohttp import web
 
 from detnewton.formats.codec import encode_value
+from detnewton.nodes.transport import negotiation
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
-    CONNECT_PATH,
-    PROTOCOL_VERSION,
     WORKER_COUNT_HEADER,
     AssignmentCleared,
     EpochStarted,
@@ -136,8 +135,7 @@ class Hub:
         async def close_on_shutdown(_application: web.Application) -> None:
             self.close_connections()
 
-        application.router.add_get(CONNECT_PATH, self._handle_upgrade, allow_head=False)
-        application.router.add_get(r"/v{version:\d+}/connect", self._refuse_release, allow_head=False)
+        application.router.add_get(negotiation.CONNECT_ROUTE, self._handle_upgrade, allow_head=False)
         application.on_shutdown.append(close_on_shutdown)
 
     def close_connections(self) -> None:
@@ -362,13 +360,14 @@ class Hub:
         self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid, revoked or not its own")
         return build_unauthorized_error()
 
-    async def _refuse_release(self, request: web.Request) -> web.StreamResponse:
+    async def _refuse_release(self, request: web.Request, offered_versions: range) -> web.StreamResponse:
         """Send the cause in a rejection, since release 0.1.0 logs that but not the body of a failed handshake."""
         if (claims := self._verifier.verify_token(get_bearer_token(request))) is None:
             raise self._refuse_token(request)
         detail = (
-            f"{claims.name!r} runs another release: it uses protocol version {request.match_info['version']:.10}, and "
-            f"this node uses version {PROTOCOL_VERSION}; run one release on every node"
+            f"{claims.name!r} runs another release: it uses protocol {negotiation.describe_versions(offered_versions)}"
+            f", and this node uses {negotiation.describe_versions(negotiation.get_supported_versions())}; "
+            "upgrade the older node"
         )
         self._record_refusal(RejectionReason.MALFORMED, detail)
         rejection = Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail)
@@ -380,6 +379,9 @@ class Hub:
         return websocket
 
     async def _handle_upgrade(self, request: web.Request) -> web.StreamResponse:
+        offered_versions = negotiation.parse_offered_versions(request.match_info["version"], request.query)
+        if (version := negotiation.select_version(offered_versions)) is None:
+            return await self._refuse_release(request, offered_versions)
         worker, site, process_id = (request.query.get(key, "") for key in ("worker", "site", "process"))
         join = WorkerJoined(get_bearer_token(request), worker, site, process_id)
         claims = self._verifier.verify_token(join.token)
@@ -388,6 +390,7 @@ class Hub:
         if claims is None or not (identity or is_relay):
             raise self._refuse_token(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
+        websocket.headers[negotiation.VERSION_HEADER] = str(version)
         websocket.headers[WORKER_COUNT_HEADER] = str(self._registry.count_workers())
         try:
             await websocket.prepare(request)
@@ -403,6 +406,7 @@ class Hub:
             is_subscribed="standby" not in request.query,
             reference_digests=set(request.query.get("references", "").split()),
         )
+        connection.channel.protocol_version = version
         connection.channel.on_stall = lambda: self._handle_stall(connection)
         connection.channel.on_liveness = lambda: self._report_liveness(connection.client)
         connection.channel.get_suspicion_factor = lambda: self._suspicion_factor

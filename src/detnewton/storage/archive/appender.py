@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from detnewton.concurrency.tasks import start_task
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.documents import build_document_blobs
@@ -74,6 +76,7 @@ class Appender:
         The head is taken before the blobs are sent, so that a later collection fails the transaction.
         """
         changes = {name: data for name, data in writes.items() if self._follower.documents.get(name) != data}
+        head = replace(head, cluster_version=max(head.cluster_version, self._archive.get_common_cluster_version()))
         head, blobs = build_document_blobs(head, self._follower.root, changes)
         local, peers = self._archive.local, self._archive.peers
         await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not version_blobs)

@@ -15,6 +15,7 @@ from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailabl
 from detnewton.storage.archive.head import Head
 from detnewton.storage.archive.local import LocalArchive
 from detnewton.storage.archive.peer import PeerArchive
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +45,11 @@ class Archive:
     def get_majority_expired_version(self) -> int:
         """No minority, whatever its clocks or settings, can raise the result."""
         return self.get_peer_expired_version(compute_majority(len(self.peers) + 1))
+
+    def get_common_cluster_version(self) -> int:
+        """Return the highest `cluster_version` that every replica supports, or 0 while one is unreachable."""
+        versions = (peer.state.supported_cluster_version if peer.state else 0 for peer in self.peers)
+        return min([CLUSTER_VERSION, *versions])
 
     async def read_blob(self, digest: str) -> bytes | None:
         """Return a blob, or None if a majority of replicas has no valid copy and no other replica sent one."""

@@ -4,7 +4,7 @@ import msgspec
 
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import Digest, Document, decode_document
-from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION, MIN_CLUSTER_VERSION
 from detnewton.storage.consensus.store import (
     Condition,
     Put,
@@ -26,7 +26,7 @@ class Head(Document, frozen=True, kw_only=True):
     format_version: int = HEAD_FORMAT_VERSION
     cluster_id: str = INITIAL_CLUSTER_ID
     """Changed by a restore. Heads with different ids have no order."""
-    cluster_version: int = CLUSTER_VERSION
+    cluster_version: int = MIN_CLUSTER_VERSION
     sequence_number: int = 0
     """Incremented by every commit, with or without a version."""
     version: int = 0

@@ -8,11 +8,13 @@ from http import HTTPStatus
 
 from aiohttp import web
 
+MIN_CLUSTER_VERSION = 1
+"""That of a new cluster, whose replicas may run different releases."""
 CLUSTER_VERSION = 1
-"""The highest `cluster_version` that this release supports, and that of a new cluster.
+"""The highest `cluster_version` that this release supports.
 
-A release that changes a peer message or a stored format increments this. It keeps writing those of the head's
-`cluster_version`, and raises that only once every replica reports support for the new one.
+A release that changes a peer message or a stored format increments this, and keeps writing those of the head's
+`cluster_version`. The `Appender` raises that once every replica reports support for the new one.
 """
 
 COMPATIBILITY_NUMBER = 8
