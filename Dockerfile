@@ -1,0 +1,16 @@
+# One image for every role: docker build --tag detnewton .
+FROM python:3.11-slim-trixie AS build
+WORKDIR /source
+COPY pyproject.toml hatch_build.py requirements.lock README.md ./
+COPY src src
+RUN python -m venv /opt/detnewton && /opt/detnewton/bin/pip install --no-cache-dir --constraint requirements.lock .
+
+FROM python:3.11-slim-trixie
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends etcd-server \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 10001 --create-home --home-dir /var/lib/detnewton --shell /usr/sbin/nologin detnewton
+COPY --from=build /opt/detnewton /opt/detnewton
+ENV PATH=/opt/detnewton/bin:$PATH XDG_CACHE_HOME=/tmp/cache
+USER 10001
+ENTRYPOINT ["detnewton"]
