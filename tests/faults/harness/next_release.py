@@ -28,7 +28,8 @@ def install_next_release():
     Uplink.add_link = add_logged_link
 
 
-if __name__ == "__main__":
+if __name__ in ("__main__", "__mp_main__"):  # The second is a child process of `audit`.
     importlib.import_module("detnewton.storage.consensus.compatibility")
     install_next_release()
+if __name__ == "__main__":
     runpy.run_module("detnewton", run_name="__main__")
