@@ -130,6 +130,8 @@ class Benchmark:
             self._deployment.wait_for_node(name, self._operator)
 
     def measure_event(self, event):
+        self._create_clients("")  # The previous ones have left every replica that has failed.
+        self.wait_for_publications(5)
         start_time, failure_count = time.monotonic(), len(self._failures)
         getattr(self, event)()
         self.wait_for_publications(2)
@@ -184,7 +186,6 @@ def main():
             benchmark.wait_for_publications(1)
             tasks += [executor.submit(benchmark.run_reader, name) for name in (*READERS, *FOLLOWERS, STARTER)]
             for event in arguments.events:
-                benchmark.wait_for_publications(3)
                 benchmark.measure_event(event)
         finally:
             benchmark.is_stopping.set()

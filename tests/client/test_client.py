@@ -355,3 +355,13 @@ def test_cache_hides_neither_another_deployment_nor_a_wrong_token(start_replica,
         next(Client(replica.url, TOKEN, cache_directory=tmp_path).follow_models())
     with pytest.raises(InputError, match="the token is not valid"):
         Client(replica.url, "other", cache_directory=tmp_path).get_model()
+
+
+def test_polls_return_to_a_replica_that_has_recovered(start_replica, monkeypatch):
+    monkeypatch.setattr("detnewton.client.failover.REBALANCE_SECONDS", (0, 0))
+    restarted, other = start_replica(3, "unavailable"), start_replica(3)
+    client = Client([restarted.url, other.url], TOKEN)
+    client.wait_for_model()
+    restarted.mode, restarted.targets = "current", []
+    assert {client.wait_for_model().version for _ in range(40)} == {3}
+    assert 0 < len(restarted.targets) < 40

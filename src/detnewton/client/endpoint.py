@@ -97,6 +97,10 @@ class Endpoint:
                     raise
         return self._exchange_messages(self._create_connection(connect_seconds), request, response_seconds)
 
+    def close_idle_connections(self) -> None:
+        while connection := self._take_idle_connection():
+            connection.close()
+
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
         while True:
             try:

@@ -26,6 +26,7 @@ WRITE_COPY_COUNT = 3
 SHORT_POLL_SECONDS = 1.0
 LONG_POLL_SECONDS = (MAX_WAIT_SECONDS / 3, MAX_WAIT_SECONDS)
 """A range, because a publication starts the polls of all clients together."""
+REBALANCE_SECONDS = (300.0, 900.0)
 _RANDOM = random.SystemRandom()
 """Processes that call `random.seed` with one value must not choose the same replica."""
 HEDGE_DELAY_SECONDS = 0.5
@@ -54,10 +55,13 @@ class _EndpointOrder:
     def list_endpoints(self) -> list[Endpoint]:
         return self._endpoints
 
-    def prefer_endpoint(self, endpoint: Endpoint) -> None:
+    def rotate_to_endpoint(self, endpoint: Endpoint) -> None:
         endpoints = self._endpoints
         index = endpoints.index(endpoint)
         self._endpoints = endpoints[index:] + endpoints[:index]
+
+    def promote_endpoint(self, endpoint: Endpoint) -> None:
+        self._endpoints = sorted(self._endpoints, key=lambda other: other is not endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._endpoints = sorted(self._endpoints, key=lambda other: other is endpoint)
@@ -74,6 +78,7 @@ class ReplicaPool:
         self._poll_order = _EndpointOrder(_RANDOM.sample(endpoints, len(endpoints)))
         self._heartbeat_seconds: dict[Endpoint, float] = {}
         self._avoided_epoch: str | None = None
+        self._rebalance_time = time.monotonic() + _RANDOM.uniform(*REBALANCE_SECONDS)
         self._has_had_response = False
 
     def read(
@@ -121,7 +126,7 @@ class ReplicaPool:
                     continue
                 self._has_had_response = True
                 if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                    self._request_order.prefer_endpoint(endpoint)
+                    self._request_order.rotate_to_endpoint(endpoint)
                     yield _check_status(response)
             requests |= {start_read(endpoint): endpoint for endpoint in others}
             others = []
@@ -134,7 +139,9 @@ class ReplicaPool:
         Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
         """
         start_time = time.monotonic()
-        max_wait_seconds = min(max_wait_seconds, _RANDOM.uniform(*LONG_POLL_SECONDS))
+        if start_time >= self._rebalance_time:
+            self._rebalance_polls()
+        max_wait_seconds = min(max_wait_seconds, _RANDOM.uniform(*LONG_POLL_SECONDS), self._rebalance_time - start_time)
 
         def send_poll(endpoint: Endpoint, heartbeat_seconds: float | None = None) -> HttpResponse:
             wait_seconds = max(0.0, start_time + max_wait_seconds - time.monotonic())
@@ -159,7 +166,7 @@ class ReplicaPool:
                 response = send_poll(endpoint, heartbeat_seconds)
             if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                 response = None
-                self._heartbeat_seconds.pop(endpoint, None)
+                self._release_endpoint(endpoint)
                 order.demote_endpoint(endpoint)
         if response is None:
             timeout_seconds = min(max_wait_seconds, SHORT_POLL_SECONDS) + self._timeout_seconds
@@ -167,8 +174,22 @@ class ReplicaPool:
         # Once for each epoch, because the leader may be the only replica that this client can reach.
         if (epoch := response.headers[EPOCH_HEADER]) not in (None, self._avoided_epoch):
             self._avoided_epoch = epoch
-            order.demote_endpoint(order.list_endpoints()[0])
+            leader = order.list_endpoints()[0]
+            self._release_endpoint(leader)
+            order.demote_endpoint(leader)
         return _check_status(response)
+
+    def _rebalance_polls(self) -> None:
+        """Try a random replica first and the current one second, so that a restarted replica gets readers again."""
+        self._rebalance_time = time.monotonic() + _RANDOM.uniform(*REBALANCE_SECONDS)
+        if (endpoint := _RANDOM.choice(self._endpoints)) is not (current := self._poll_order.list_endpoints()[0]):
+            self._release_endpoint(current)
+            self._poll_order.promote_endpoint(endpoint)
+
+    def _release_endpoint(self, endpoint: Endpoint) -> None:
+        """Its next poll is short, and shows whether it has become the leader."""
+        self._heartbeat_seconds.pop(endpoint, None)
+        endpoint.close_idle_connections()
 
     def write(
         self, method: str, path: str, body: object = None, query: Mapping[str, object] | None = None
@@ -252,7 +273,7 @@ class ReplicaPool:
                 elif is_stale(response):
                     failures.append(f"{endpoint.url}: its version is below one that this client has seen")
                 else:
-                    order.prefer_endpoint(endpoint)
+                    order.rotate_to_endpoint(endpoint)
                     return _check_status(response)
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (
