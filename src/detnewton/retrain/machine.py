@@ -1,6 +1,6 @@
 """The retrain state machine: events in, instructions out.
 
-    inventories -> plan -> (profiles) -> round -> commit -> round -> ... -> (renewal) -> finished
+    inventories -> plan -> (profiles) -> (pilot) -> round -> commit -> round -> ... -> (renewal) -> finished
 
 A plan is a split table with its `Supervisor`. It is replaced only if the files turn out to be others, which starts the
 optimizer again at its best point. If a file's authority has changed, the retrain starts again from its beginning.
@@ -25,10 +25,12 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSet
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
+from detnewton.retrain.id_start import add_id_state
 from detnewton.retrain.instructions import (
     Allocate,
     Broadcast,
@@ -43,6 +45,7 @@ from detnewton.retrain.instructions import (
 from detnewton.retrain.inventories import choose_feature_names, find_unselected_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
+from detnewton.retrain.pilot_exchanges import PilotExchanges, is_pilot_possible
 from detnewton.retrain.profiling import LateFiles, ProfileRound
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
@@ -85,12 +88,15 @@ class RetrainStart:
     checkpoint: bytes | None = None
     table_blobs: Mapping[str, bytes] = field(default_factory=dict)
     """Those that `checkpoint` names. Without them, the splits are planned again."""
+    vectors: dict[str, bytes] = field(default_factory=dict)
+    """Those that `checkpoint` names, which is ignored without them. The machine empties it, to free them later."""
     previous_checkpoint: bytes | None = None
     """The last published retrain's."""
     reference_blob: bytes | None = None
     """The one that `checkpoint`, or else `previous_checkpoint`, names."""
     previous_reference_blob: bytes | None = None
     """With a `checkpoint`, the one that `previous_checkpoint` names, in case the retrain starts again."""
+    thread_count: int = 1
 
 
 class RetrainMachine:
@@ -108,6 +114,11 @@ class RetrainMachine:
         self._planner = planner
         self._submit_time = now - start.age_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        try:
+            self._parent = self._parent and self._parent.add_vectors(start.vectors)
+        except KeyError:
+            self._parent = None
+        start.vectors.clear()
         if self._parent and self._parent.checkpoint.format_version != FORMAT_VERSION:
             self._parent = None
         self.assignment = Assignment(
@@ -126,7 +137,10 @@ class RetrainMachine:
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
-            has_local_steps=get_method(settings).uses_local_steps and not get_method(settings).always_pools,
+            sequential_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sequential_fingerprints],
+            authority_snapshots=[c.snapshot for c in catalogs if c.has_authority],
+            has_local_steps=get_method(settings).uses_local_steps
+            and not (get_method(settings).always_pools or settings.ids),
         )
         registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
         comparisons = list(map(planner.create_comparison, catalogs, registries))
@@ -138,6 +152,7 @@ class RetrainMachine:
         self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
+        self._sent_digests: set[str] = set()
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
@@ -178,12 +193,12 @@ class RetrainMachine:
         if supervisor := self.members.supervisor:
             supervisor.measured_sizes |= sizes
 
-    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], tuple[str, str, bool]]) -> None:
-        """Answer a `Fingerprint` instruction. Each result has the fields of `FingerprintResult`."""
-        for (snapshot, file), (fingerprint, error, is_stalled) in results.items():
+    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], RootHash]) -> None:
+        """Answer a `Fingerprint` instruction."""
+        for (snapshot, file), result in results.items():
             comparison = self._copies.comparisons[self.assignment.snapshots.index(snapshot)]
-            cause = error and f"the leader cannot read {error}"
-            comparison.set_root_hash(file, RootHash(fingerprint, cause, is_stalled))
+            cause = result.error and f"the leader cannot read {result.error}"
+            comparison.set_root_hash(file, result._replace(error=cause))
 
     def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -204,7 +219,8 @@ class RetrainMachine:
         if (outcome := draft.record.outcome) is not None:
             self._final_commit = draft.record
             is_published = outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
-            self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
+            checkpoint = self._parent.checkpoint
+            self._is_over = not is_published or bool(checkpoint.ids) or plan_renewal(checkpoint.optimizer) is None
         self._round, self._closed, self.members.is_urgent = None, None, True
 
     def get_progress(self, now: float) -> Progress:
@@ -232,6 +248,9 @@ class RetrainMachine:
         if supervisor.collector.is_closed:
             self._open_round(supervisor, now)
             return
+        if self._round and (members.needs_pilot or members.pilot):
+            self._advance_pilot(supervisor, self._round, now)
+            return
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
@@ -251,6 +270,19 @@ class RetrainMachine:
             self._check_profiles(supervisor, members.profiles, self._assessment, now)
         elif self._round and not is_planning:
             self._check_round(supervisor, self._round, self._assessment, now)
+
+    def _advance_pilot(self, supervisor: Supervisor, first: Round, now: float) -> None:
+        """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
+        members = self.members
+        if (pilot := members.pilot) is None:
+            pilot = members.pilot = PilotExchanges(first.parent, first.collector.request, members.workers, self._timing)
+        elif not pilot.close_if_due(now):
+            return
+        if pilot.is_finished:
+            self._parent = pilot.build_parent()
+            self._open_round(supervisor, now)
+        else:
+            self._instructions.append(Broadcast(*pilot.open_exchange(now)))
 
     def _check_profiles(
         self, supervisor: Supervisor, profiles: ProfileRound, assessment: Assessment, now: float
@@ -307,14 +339,16 @@ class RetrainMachine:
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
-        members.profiles = self._assessment = None
+        members.profiles = members.pilot = self._assessment = None
+        members.needs_pilot = False
         encoding = self._parent.checkpoint.encoding if self._parent else None
-        if encoding and previous is None:  # An earlier leader has profiled at least the splits that it has counted.
+        if encoding and previous is None and table.settings.needs_encoding:
+            # An earlier leader has profiled at least the splits that it has counted.
             counted = self._resumed[0] if self._resumed else table
             self._late_files.set_splits(counted, np.isnan(counted.training_weights))
         self._late_files.set_table(table)
         if self._parent is None or self._late_files.is_due:
-            names = [column.name for column in encoding.columns] if encoding else self._start.window.feature_names
+            names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
             if names is None or not any(worker.is_usable for worker in workers.values()):
                 # This plan only explains the delay. The next inventory replaces it.
@@ -327,7 +361,7 @@ class RetrainMachine:
                 members.profiles = ProfileRound(supervisor, self.assignment, names, awaited_splits, now)
                 self._broadcast_profile_request(members.profiles)
                 return
-            self._parent = self._create_parent(names)
+            self._parent = self._create_parent(*plan_encoding(names, table.settings))
         checkpoint = self._parent.checkpoint
         if resumed:
             supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
@@ -392,7 +426,9 @@ class RetrainMachine:
             encoding=encoding,
             corrections=served.corrections if settings.gate or settings.holdout_fraction else (),
         )
-        return Parent.load(encode_value(checkpoint), reference_blob)
+        is_compared = served.model is not None and (settings.gate or settings.holdout_fraction > 0)
+        checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if is_compared else None)
+        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors(vectors)
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""
@@ -402,7 +438,20 @@ class RetrainMachine:
         if not reopen_count and not is_renewal:
             supervisor.exclusion.readmit_splits(is_needed=False)
         is_included, epoch = supervisor.exclusion.find_included(), self.assignment.epoch
-        self._round = Round(self._parent, supervisor.layout_id, is_included, epoch, reopen_count, is_renewal)
+        self._round = Round(
+            self._parent,
+            supervisor.layout_id,
+            is_included,
+            epoch,
+            reopen_count,
+            is_renewal,
+            float(supervisor.table.byte_counts.sum()),
+            self._sent_digests,
+            self._start.thread_count,
+            holds_rows=is_pilot_possible(self._parent.checkpoint, self.members.workers),
+        )
+        self.members.pilot, self.members.needs_pilot = None, False
+        self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()
@@ -455,7 +504,7 @@ class RetrainMachine:
             return
         digest = supervisor.collector.request.tag.request_digest
         if allocations := supervisor.scheduler.take_allocations(supervisor.layout_id, digest):
-            self._instructions.append(Allocate(allocations))
+            self._instructions.append(Allocate(list(map(self._copies.attach_fingerprints, allocations))))
         if splits := supervisor.take_unmeasured_splits():
             self._instructions.append(Measure(splits))
 

@@ -1,6 +1,7 @@
 """One request of a round, from the splits that it includes to the inputs that are fixed when it closes."""
 
 from collections import defaultdict
+from collections.abc import Set
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,19 +13,39 @@ from detnewton.retrain.messages import Columns
 from detnewton.retrain.records import Parent
 from detnewton.scheduler.scheduler import Scheduler
 
+_MIN_BYTES_PER_SECOND = 25e6
+"""At which long vectors are expected to pass between the leader and a site's workers. A slower link causes backups."""
+
 
 class Round:
     def __init__(
-        self, parent: Parent, layout_id: str, is_included: np.ndarray, epoch: int, reopen_count: int, is_renewal: bool
+        self,
+        parent: Parent,
+        layout_id: str,
+        is_included: np.ndarray,
+        epoch: int,
+        reopen_count: int,
+        is_renewal: bool,
+        file_bytes: float,
+        sent_digests: Set[str],
+        thread_count: int,
+        holds_rows: bool,
     ) -> None:
+        """`file_bytes` is the window's size, and `sent_digests` are the vectors of the previous request."""
         self.parent = parent
         self.reopen_count = reopen_count
         self.draft = replace(parent.checkpoint, split_table=b"", included_splits=[], layout_id=layout_id)
         """The parent's checkpoint, with this round's splits."""
         self._set_included(is_included)
-        self.state, task, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
+        self.optimizer, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
+        self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
+        new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
+        transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)
-        self.collector = Collector(replace(request, columns=encode_value(columns)), task, len(is_included))
+        request = replace(
+            request, columns=encode_value(columns), transfer_seconds=transfer_seconds, holds_rows=holds_rows
+        )
+        self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 
     def change_splits(self, is_included: np.ndarray) -> bool:
         """Adopt `is_included` if the request and its parts remain valid, and return whether they do."""

@@ -19,6 +19,8 @@ WORKER_COUNT_HEADER = "Detnewton-Worker-Count"
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
 _BASE_MESSAGE_BYTES = 64 << 20
+MAX_ID_SUM_BYTES = 4 << 30
+"""Added to the upstream limit once a hub has sent the request of an id model. Round 0 has no bound on the keys."""
 _CONTRIBUTION_BASE_BYTES = 256 << 10
 _MAX_CONTRIBUTION_VECTOR_COUNT = 256
 _MAX_REFERENCE_TRIANGLE_COUNT = 64
@@ -47,6 +49,19 @@ class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
     """For a client that is not known to hold it. See `needs_reference` for the order."""
 
     blob: bytes
+
+
+class VectorBlob(msgspec.Struct, frozen=True, tag=True):
+    """One of `RoundRequest.vectors`, in answer to `VectorsMissing`."""
+
+    digest: str
+    blob: bytes
+
+
+class VectorsMissing(msgspec.Struct, frozen=True, tag=True):
+    """Sent once for each request, on one path. The hub ignores the digests that its current request does not name."""
+
+    digests: list[str]
 
 
 class ReferenceHeld(msgspec.Struct, frozen=True, tag=True):
@@ -126,6 +141,7 @@ UpstreamMessage = (
     WorkerMessage
     | ReferenceHeld
     | ReferenceMissing
+    | VectorsMissing
     | WorkerJoined
     | WorkerLeft
     | WorkerLiveness
@@ -140,6 +156,7 @@ DownstreamMessage = (
     | RoundRequest
     | RequestCleared
     | ReferenceBlob
+    | VectorBlob
     | Preload
     | Rejection
     | Acknowledgement
@@ -151,7 +168,10 @@ DownstreamMessage = (
 
 def needs_reference(request: RoundRequest) -> bool:
     """Return whether the blob must precede `request`. The starting round does not use it, so there it follows."""
-    return request.reference_digest is not None and decode_value(request.task, RoundTask).base is not None
+    if request.reference_digest is None:
+        return False
+    task = decode_value(request.task, RoundTask)
+    return task.base is not None or bool(task.summary_query and task.summary_query.frame)
 
 
 def compute_contribution_limit(dimension: int) -> int:

@@ -5,25 +5,32 @@ import logging
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
 from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.data.scans import MemoryPolicy
+from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
+from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.id_optimizer.task import IdTask
+from detnewton.id_optimizer.worker_step import IdWorkerStep
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
-from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerification
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
+from detnewton.nodes.worker.refresh import SummaryRefresh
+from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.split_rows import SplitRows
-from detnewton.optimizer.task import RoundTask
+from detnewton.optimizer.summaries.anchor import build_anchor
+from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
 from detnewton.scheduler.division import Division, choose_first_splits
@@ -32,6 +39,12 @@ from detnewton.scheduler.messages import SplitFailure, compute_split_key
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_POLICIES = {
+    None: MemoryPolicy.STREAM,
+    RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
+    RowSource.CHECK_SAMPLES: MemoryPolicy.SUMMARIZE,
+    RowSource.FILES: MemoryPolicy.RESUMMARIZE,
+}
 
 
 class SplitHost:
@@ -54,6 +67,9 @@ class SplitHost:
         self._fingerprints = fingerprints
         self._on_result = on_result
         self._profiler: Profiler | None = None
+        self.refresh: SummaryRefresh | None = None
+        """Set once the retrain has published a model that rests on summaries."""
+        pipeline.set_policy(MemoryPolicy.STREAM)
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
@@ -63,6 +79,8 @@ class SplitHost:
         self._hessians: _HessianCache = (
             previous._hessians if previous and is_same_retrain else _HessianCache(self._create_step())
         )
+        self._idle_id_steps: list[IdWorkerStep] = []
+        """At most one, for its caches. A part takes it while it runs."""
 
     @property
     def has_failures(self) -> bool:
@@ -88,16 +106,22 @@ class SplitHost:
         else:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
-        sources = dict(enumerate(map(self._build_own_source, splits), -len(splits)))
+        sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
         self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
+
+    def list_preloading_files(self) -> list[DataFile]:
+        """Return the files whose fingerprints a preload is about to supply."""
+        sources = (source for source in self._pipeline.list_loading_sources() if source.split.part_count == 1)
+        return [file for s in sources if s.verification and not s.verification.digest for file in s.files]
 
     def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey) -> None:
         assignment = self._assignment
         self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.model, assignment.has_local_steps)
 
-    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
+    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
+        self._pipeline.expected_byte_count = expected_byte_count
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
@@ -113,6 +137,17 @@ class SplitHost:
             self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline)
             self._profiler.set_splits(sources, list(columns.names))
 
+    def set_request(self, request: RoundRequest, reference_blob: bytes | None) -> None:
+        if request.holds_rows or not request.task:
+            self._pipeline.set_policy(MemoryPolicy.HOLD if request.holds_rows else MemoryPolicy.STREAM)
+            return
+        task = decode_value(request.task, RoundTask)
+        frame = task.frame or task.summary_query.frame if task.summary_query else None
+        build = partial(build_anchor, task.candidates[0], frame, reference_blob) if frame and reference_blob else None
+        self._pipeline.set_policy(_POLICIES[task.row_source], build)
+        if build and task.summary_query and task.kind is RoundKind.RENEWAL:
+            self.refresh = SummaryRefresh(self._pipeline, task.candidates[0], task.summary_query.window)
+
     def start_part(
         self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool
     ) -> None:
@@ -121,7 +156,8 @@ class SplitHost:
             evaluate = self._profiler.create_part(number, splits, is_supplement)
         else:
             self._scans = {other: scan for other, scan in self._scans.items() if not scan.is_complete}
-            scan = self._scans[number] = self._pipeline.start_scan(splits)
+            scan = self._scans[number] = self._pipeline.start_scan(() if request.is_pilot else splits)
+            scan.indices = splits * request.is_pilot  # A pilot's part stands for them, whichever of their rows it has.
             source = request.tag.round_number, {index: self._splits[index].split for index in splits}, request.columns
             row_count = self._pipeline.estimate_row_count(i for i, split in self._splits.items() if not split.is_backup)
 
@@ -151,7 +187,9 @@ class SplitHost:
             progress = {}
             for index, state in self._pipeline.get_states().items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
-                progress[index] = SplitProgress(state.completed_share, state.summary, failure, state.is_resident)
+                progress[index] = SplitProgress(
+                    state.completed_share, state.summary, failure, state.is_resident, state.needs_memory
+                )
         failures = self._unlisted | self._evaluation_failures
         progress |= {index: SplitProgress(failure=failure) for index, failure in failures.items()}
         for message in {item.failure.message for item in progress.values() if item.failure} - self._logged_failures:
@@ -164,17 +202,23 @@ class SplitHost:
 
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
-        split, snapshot, cache = item.split, self._assignment.snapshots[item.age], self._fingerprints
-        verification: Callable[[], None] | None = None
-        if item.fingerprint_digest:
-            files = self.listing.find_files(snapshot, split)
-            if not (copy_verification := CopyVerification(cache, files, item.fingerprint_digest)).is_passed:
-                verification = copy_verification
-        else:
-            files, label = self.listing.locate_root_files(snapshot, split), self._assignment.data_settings.label
-            if any(entry.fingerprint for entry in split.files):
-                verification = ManifestVerification(cache, self.listing.location, snapshot, label, split.files, files)
-        return SplitSource(split, files, snapshot, item.age, item.is_backup, verification)
+        split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
+        find_files = self.listing.find_files if digest else self.listing.locate_root_files
+        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_backup)
+        is_expected = digest or any(entry.fingerprint for entry in split.files)
+        return self._add_verification(source, digest) if is_expected else source
+
+    def _build_preload_source(self, item: AllocatedSplit) -> SplitSource:
+        return self._add_verification(self._build_own_source(item), None)
+
+    def _add_verification(self, source: SplitSource, digest: int | None) -> SplitSource:
+        assignment, listing = self._assignment, self.listing
+        is_copy = not listing.snapshots[source.snapshot].holding.is_root_path
+        needs_whole_files = is_copy and source.snapshot not in assignment.authority_snapshots
+        verification = SplitVerification(
+            self._fingerprints, listing.location, assignment.data_settings.label, source, digest, needs_whole_files
+        )
+        return source._replace(verification=verification)
 
     def _build_own_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of a split that is not allocated, from the files that this worker has now."""
@@ -207,9 +251,16 @@ class SplitHost:
             decay = compute_decay(item.age, self._assignment.half_life, self._assignment.snapshot_ages)
             return WeightedRows(index, rows, decay, item.age, bool(item.corrections))
 
-        cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
+        read_chunks = self._pipeline.read_resident_chunks if request.is_pilot else self._pipeline.read_scan
+        cache, chunks = self._hessians, itertools.starmap(apply_row_weights, read_chunks(scan))
         try:
+            if request.id_task:
+                return self._evaluate_ids(scan, request, row_count, chunks, is_supplement=source is None)
             task = decode_value(request.task, RoundTask)
+            if request.is_pilot:
+                resident = list(chunks)
+                row_count = sum(item.rows.stored_row_count for item in resident)
+                return PartResult(scan.indices, *self._create_step().evaluate(task, blob, 0, row_count, resident))
             if source is None:
                 result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
                 return PartResult(scan.indices, *result)
@@ -224,6 +275,18 @@ class SplitHost:
             return PartResult(scan.indices, *result)
         finally:
             self._pipeline.stop_scan(scan)
+
+    def _evaluate_ids(
+        self, scan: Scan, request: RoundRequest, row_count: int, chunks: Iterable[WeightedRows], is_supplement: bool
+    ) -> PartResult:
+        try:
+            step = self._idle_id_steps.pop()
+        except IndexError:
+            step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
+        task = decode_value(request.id_task, IdTask)
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement)
+        self._idle_id_steps = [step]
+        return PartResult(scan.indices, contribution, id_sums=id_sums)
 
 
 _HessianSource = tuple[int, dict[int, Split], bytes]
