@@ -7,6 +7,7 @@ Run from the repository root: python -m benchmarks.many_readers --readers 10000
 
 import argparse
 import asyncio
+import gc
 import itertools
 import multiprocessing
 import os
@@ -97,6 +98,7 @@ def run_readers(deployment, indices, version, counts, stop_event, queue):
             queue.put(group.receipts)
             os._exit(0)
 
+    gc.disable()  # Real readers do not wait for collections of the objects of 5,000 others.
     uvloop.run(collect_receipts())
 
 

@@ -53,6 +53,9 @@ class ReplicaHandler(BaseHTTPRequestHandler):
             replica.mode == "unconfirmed" and ("allow_unconfirmed=true" not in self.path or replica.version <= after)
         ):
             self.send_json(503, {"error": "unavailable", "message": "no quorum"})
+        elif replica.mode == "loses_quorum":
+            replica.mode = "unconfirmed"
+            self.send_json(503, {"error": "unavailable", "message": "no quorum"})
         elif replica.mode == "paused":
             replica.is_resumed.wait()
         elif self.path in ("/readyz", "/healthz"):
@@ -365,3 +368,9 @@ def test_polls_return_to_a_replica_that_has_recovered(start_replica, monkeypatch
     restarted.mode, restarted.targets = "current", []
     assert {client.wait_for_model().version for _ in range(40)} == {3}
     assert 0 < len(restarted.targets) < 40
+
+
+@pytest.mark.parametrize("read_model", [Client.get_model, Client.wait_for_model])
+def test_repeated_read_still_allows_an_unconfirmed_model(start_replica, read_model):
+    client = Client(start_replica(3, "loses_quorum").url, TOKEN, allow_unconfirmed=True, timeout_seconds=0)
+    assert (read_model(client).version, client.is_model_confirmed()) == (3, False)

@@ -3,10 +3,10 @@
 import logging
 import threading
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from email.utils import parsedate_to_datetime
+from functools import partial
 from http import HTTPStatus
 
 from detnewton.api import UNCONFIRMED_HEADER
@@ -17,6 +17,8 @@ from detnewton.client.model_cache import ModelCache
 from detnewton.model import Model
 
 logger = logging.getLogger(__name__)
+
+_ABSENT_STATUSES: tuple[int, ...] = (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_FOUND)
 
 
 @dataclass(frozen=True)
@@ -56,17 +58,24 @@ class ChannelReader:
     def read_model(self) -> Model:
         if self._allows_unconfirmed and (model := self._read_available_model()):
             return model
-        with self._track_confirmation():
-            return self._read_confirmed_model()
+        if seen_version := self.get_seen_version():
+            query, stale_statuses = {**self._query, "after": seen_version - 1}, _ABSENT_STATUSES
+        else:
+            query, stale_statuses = (
+                {**self._query, "allow_unconfirmed": "true" if self._allows_unconfirmed else None},
+                (),
+            )
+        read = partial(self._pool.read, self._path, query, is_stale=lambda response: response.status in stale_statuses)
+        return self._record_response(self._track_confirmation(read))
 
-    @contextmanager
-    def _track_confirmation(self) -> Iterator[None]:
+    def _track_confirmation(self, send_request: Callable[[], HttpResponse]) -> HttpResponse:
         try:
-            yield
+            response = send_request()
         except UnavailableError:
             self.is_confirmed = False
             raise
-        self.is_confirmed = True
+        self.is_confirmed = UNCONFIRMED_HEADER not in response.headers
+        return response
 
     def _read_available_model(self) -> Model | None:
         """Return a confirmed model if any replica has one, and otherwise the newest of the replicas and the cache."""
@@ -92,17 +101,6 @@ class ChannelReader:
             logger.warning("no replica confirms that version %d is the published one", self.get_seen_version())
         return self._newest.model if self._newest else None
 
-    def _read_confirmed_model(self) -> Model:
-        seen_version = self.get_seen_version()
-        if not seen_version:
-            return self._record_response(self._pool.read(self._path, self._query))
-        response = self._pool.read(
-            self._path,
-            {**self._query, "after": seen_version - 1},
-            is_stale=lambda response: response.status in (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_FOUND),
-        )
-        return self._record_response(response)
-
     def poll_model(self, after: int, wait_seconds: float) -> Model | None:
         """Return a model above version `after`, or None after one poll of at most `wait_seconds`."""
         if self._allows_unconfirmed and (not self.is_confirmed or after < self.get_seen_version()):
@@ -110,8 +108,9 @@ class ChannelReader:
             if model is not None and model.version > after:
                 return model
         query = {**self._query, "after": max(after, self.get_seen_version() - 1)}
-        with self._track_confirmation():
-            response = self._pool.poll(self._path, query, wait_seconds)
+        if self._allows_unconfirmed:
+            query["allow_unconfirmed"] = "true"
+        response = self._track_confirmation(partial(self._pool.poll, self._path, query, wait_seconds))
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 
     def _record_response(self, response: HttpResponse) -> Model:

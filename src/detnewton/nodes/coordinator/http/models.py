@@ -1,6 +1,7 @@
 """Handlers for models and rounds."""
 
-from contextlib import nullcontext
+import asyncio
+from contextlib import nullcontext, suppress
 
 from aiohttp import hdrs, web
 
@@ -63,12 +64,14 @@ async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
 async def get_published_model(call: Call) -> web.Response:
     query: PublishedModelQuery = call.query
     log = call.replica.require_log()
-    if log.is_confirmed or not (entry := _get_unconfirmed_entry(log, query)):
-        try:
-            return await _get_channel_model(call, Channel.PUBLISHED)
-        except HistoryUnavailableError:
-            if not (entry := _get_unconfirmed_entry(log, query)):
-                raise
+    if _get_unconfirmed_entry(log, query) is None:
+        return await _get_channel_model(call, Channel.PUBLISHED)
+    if log.is_confirmed:
+        with suppress(HistoryUnavailableError, TimeoutError):
+            async with asyncio.timeout(call.replica.config.consensus.read):
+                return await _get_channel_model(call, Channel.PUBLISHED)
+    if (entry := _get_unconfirmed_entry(log, query)) is None:
+        raise HistoryUnavailableError("the history has changed, and this replica cannot confirm the newest version")
     response = await _answer_model_query(call, entry, "")
     response.headers[UNCONFIRMED_HEADER] = "true"
     return response
