@@ -11,7 +11,15 @@ import time
 from pathlib import Path
 
 from benchmarks.deployment.plan import CONFIG_NAME, append_event, create_client, load_plan
-from benchmarks.deployment.snapshots import evict_file, link_snapshots, remove_series, write_files, write_manifests
+from benchmarks.deployment.snapshots import (
+    evict_file,
+    link_snapshots,
+    merge_manifests,
+    remove_series,
+    write_files,
+    write_manifests,
+    write_own_manifest,
+)
 from detnewton.config.deployment import load_config
 
 ROLES = ("replica", "relay", "workers", "faults")
@@ -48,6 +56,16 @@ class LocalMachine:
             write_manifests(self._plan, name, hours)
         if self._machine.worker_count:
             link_snapshots(self._plan, self._host, name, hours)
+
+    def hash_data(self, name, hour, output_directory):
+        """Write this machine's manifest, as the files' producer would. Without hashes, a retrain reads twice."""
+        if self._machine.worker_count:
+            write_own_manifest(self._plan, self._host, name, hour, output_directory / self._host)
+
+    def merge_hashes(self, name, hour, input_directory):
+        """Replace the hour's manifest by the union of those that `hash` has written."""
+        if self._machine.replica:
+            merge_manifests(self._plan, name, hour, input_directory)
 
     def evict_data(self):
         """Remove this machine's files from the page cache."""
@@ -124,6 +142,14 @@ def main():
     generate_action = add_action("generate", LocalMachine.generate_data)
     generate_action.add_argument("name", metavar="SERIES")
     generate_action.add_argument("--hour", type=int, help="of a series with generated_hours=0")
+    for name, method, directory in (
+        ("hash", LocalMachine.hash_data, "output_directory"),
+        ("merge-hashes", LocalMachine.merge_hashes, "input_directory"),
+    ):
+        hash_action = add_action(name, method)
+        hash_action.add_argument("name", metavar="SERIES")
+        hash_action.add_argument("hour", type=int)
+        hash_action.add_argument(directory, type=Path)
     add_action("evict", LocalMachine.evict_data)
     add_action("link", LocalMachine.link_data).add_argument("name", metavar="SERIES")
     add_action("remove", LocalMachine.remove_data).add_argument("name", metavar="SERIES")

@@ -78,3 +78,27 @@ def write_manifests(plan, name, hours):
         snapshot_directory.mkdir(parents=True, exist_ok=True)
         write_manifest(str(snapshot_directory), DataSettings(), entries)
         (snapshot_directory / SUCCESS_MARKER).touch()
+
+
+def write_own_manifest(plan, host, name, hour, output_directory):
+    from detnewton.data.manifest import build_manifest, write_manifest
+    from detnewton.formats.settings import DataSettings
+
+    directory = plan.get_directory(host, "snapshots") / get_snapshot_name(name, hour)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    write_manifest(
+        str(output_directory), DataSettings(), build_manifest(str(directory), DataSettings(), hashes_files=True)
+    )
+    for path in directory.glob("*.parquet"):
+        evict_file(path)
+
+
+def merge_manifests(plan, name, hour, input_directory):
+    from detnewton.data.manifest import MANIFEST_FILE_NAME, read_manifest_file, write_manifest
+    from detnewton.formats.settings import DataSettings
+
+    files = (read_manifest_file(str(path.parent)) for path in input_directory.rglob(MANIFEST_FILE_NAME))
+    entries = {entry.shard: entry for file in files for entry in file.decode_entries(None)}
+    write_manifest(
+        str(plan.get_manifest_root() / get_snapshot_name(name, hour)), DataSettings(), list(entries.values())
+    )
