@@ -15,15 +15,18 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.handover import Reachability, resign_when_isolated
+from detnewton.nodes.coordinator.heartbeats import HeartbeatSender
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.root_probe import RootProbe
 from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
+from detnewton.nodes.coordinator.versions import TrainingDateCache
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.service import Consensus
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
@@ -47,6 +50,9 @@ class Replica:
     certificate_expiry_time: float = math.inf
     log: VersionLog | None = None
     """None while the replica recovers."""
+    heartbeats: HeartbeatSender = field(init=False)
+    training_dates: TrainingDateCache = field(init=False)
+    """Both are set with `log`."""
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
@@ -71,7 +77,7 @@ class Replica:
                 break
             except UNAVAILABLE_ERRORS:
                 await asyncio.sleep(CONFIRMATION_RETRY_SECONDS)
-        self.log = log
+        self.log, self.heartbeats, self.training_dates = log, HeartbeatSender(log), TrainingDateCache(log)
         await self.leader.run(log)
 
     def require_log(self) -> VersionLog:
@@ -104,6 +110,8 @@ class Replica:
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
             sequence_number=self.history.get_statistics().sequence_number,
+            cluster_version=self.history.get_statistics().cluster_version,
+            supported_cluster_version=CLUSTER_VERSION,
             cluster_id=self.history.get_statistics().cluster_id,
         )
 

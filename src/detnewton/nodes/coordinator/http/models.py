@@ -1,17 +1,31 @@
 """Handlers for models and rounds."""
 
-from aiohttp import web
+import asyncio
+from contextlib import nullcontext, suppress
 
-from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, ModelDeleted, VersionList
-from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
+from aiohttp import hdrs, web
+
+from detnewton.api import (
+    EPOCH_HEADER,
+    HEARTBEAT_HEADER,
+    HEARTBEAT_OPTION,
+    HEARTBEAT_SECONDS,
+    MAX_WAIT_SECONDS,
+    UNCONFIRMED_HEADER,
+    ErrorCode,
+    ModelDeleted,
+    VersionList,
+)
+from detnewton.api_routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.versions import describe_version, read_trained_entry
+from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
+from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 
 
@@ -19,13 +33,12 @@ def create_model_response(entry: Entry) -> web.Response:
     return create_json_response(entry.model_json)
 
 
-async def _answer_model_query(
-    log: VersionLog, entry: Entry | None, query: VersionQuery, absence_message: str
-) -> web.Response:
+async def _answer_model_query(call: Call, entry: Entry | None, absence_message: str) -> web.Response:
     """`Last-Modified` is the time of training, from which clients compute the model's age."""
+    query: VersionQuery = call.query
     if entry is not None and entry.version > (query.after or 0):
         response = create_model_response(entry)
-        response.last_modified = int((await read_trained_entry(log, entry)).committed_at)
+        response.headers[hdrs.LAST_MODIFIED] = await call.replica.training_dates.read_date(entry.version)
         return response
     if query.after is not None:
         return web.Response(status=204)
@@ -34,14 +47,50 @@ async def _answer_model_query(
 
 async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
     query: ModelQuery = call.query
-    log = call.replica.require_log()
-    entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
+    replica, transport = call.replica, call.request.transport
+    log = replica.require_log()
+    has_heartbeats = HEARTBEAT_OPTION in call.request.headers.get(hdrs.CONNECTION, "")
+    with replica.heartbeats.register_transport(transport) if has_heartbeats and transport else nullcontext():
+        entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
     subject = "model" if query.model == DEFAULT_MODEL else f"version of model {query.model!r}"
-    return await _answer_model_query(log, entry, query, f"there is no {channel} {subject} yet")
+    response = await _answer_model_query(call, entry, f"there is no {channel} {subject} yet")
+    if has_heartbeats:
+        response.headers[HEARTBEAT_HEADER] = str(HEARTBEAT_SECONDS)
+    if query.wait and replica.leader.term is not None:
+        response.headers[EPOCH_HEADER] = str(replica.leader.term.epoch)
+    return response
 
 
 async def get_published_model(call: Call) -> web.Response:
-    return await _get_channel_model(call, Channel.PUBLISHED)
+    query: PublishedModelQuery = call.query
+    log = call.replica.require_log()
+    if _get_unconfirmed_entry(log, query) is None:
+        return await _get_channel_model(call, Channel.PUBLISHED)
+    if log.is_confirmed:
+        with suppress(HistoryUnavailableError, TimeoutError):
+            async with asyncio.timeout(call.replica.config.consensus.read):
+                return await _get_channel_model(call, Channel.PUBLISHED)
+    if (entry := _get_unconfirmed_entry(log, query)) is None:
+        raise HistoryUnavailableError("the history has changed, and this replica cannot confirm the newest version")
+    response = await _answer_model_query(call, entry, "")
+    response.headers[UNCONFIRMED_HEADER] = "true"
+    return response
+
+
+def _get_unconfirmed_entry(log: VersionLog, query: PublishedModelQuery) -> Entry | None:
+    """Return the publication that may answer `query` without a quorum. The absence of one always needs a quorum."""
+    if not query.allow_unconfirmed or log.has_conflict:
+        return None
+    entry = log.get_channel(Channel.PUBLISHED, query.model)
+    return entry if entry is not None and entry.version > (query.after or 0) else None
+
+
+async def read_served_version(log: VersionLog, version: int, wait_seconds: float = 0.0) -> Entry | None:
+    """Only a version that this replica has not confirmed yet needs a quorum."""
+    if not log.has_conflict and (entry := await log.read_confirmed_version(version)):
+        return entry
+    await log.wait_for_channel(Channel.HEAD, version - 1, min(wait_seconds, MAX_WAIT_SECONDS))
+    return await log.read_confirmed_version(version)
 
 
 async def get_latest_model(call: Call) -> web.Response:
@@ -50,10 +99,8 @@ async def get_latest_model(call: Call) -> web.Response:
 
 async def get_model(call: Call) -> web.Response:
     query: NumberedModelQuery = call.query
-    log, version = call.replica.require_log(), call.get_version()
-    if query.wait:
-        await log.wait_for_channel(Channel.HEAD, version - 1, min(query.wait, MAX_WAIT_SECONDS))
-    entry = await log.read_version(version)
+    version = call.get_version()
+    entry = await read_served_version(call.replica.require_log(), version, query.wait)
     if entry is not None and query.model not in (None, entry.model_name):
         raise ApiError(
             ErrorCode.NOT_FOUND, f"version {version} belongs to model {entry.model_name!r}, not {query.model!r}"
@@ -62,12 +109,12 @@ async def get_model(call: Call) -> web.Response:
         raise ApiError(
             ErrorCode.NOT_FOUND, f"number {version} is a checkpoint of an id model; only its last round is a version"
         )
-    return await _answer_model_query(log, entry, query, f"version {version} does not exist")
+    return await _answer_model_query(call, entry, f"version {version} does not exist")
 
 
 async def get_round(call: Call) -> web.Response:
     version = call.get_version()
-    entry = await call.replica.require_log().read_version(version)
+    entry = await read_served_version(call.replica.require_log(), version)
     if entry is None:
         raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
     if entry.summary_json is None:
