@@ -31,7 +31,6 @@ from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
 PROCESS_COUNT = 2
-RETRAIN_COUNT = 3
 REQUEST_TIMEOUT_SECONDS = 3.0
 HANDSHAKE_COUNT = 100
 """At once, in one process. More would time out in the reader's own event loop."""
@@ -102,10 +101,10 @@ def run_readers(deployment, indices, version, counts, stop_event, queue):
     uvloop.run(collect_receipts())
 
 
-def run_retrain(deployment, client, hour):
+def run_retrain(deployment, client, hour, options):
     """Return its seconds and its status."""
     directory = deployment.directory / "data" / f"hour-{hour:03}"
-    paths = write_shards(directory, shard_count=4, row_count=25_000, feature_count=400, seed=hour)
+    paths = write_shards(directory, shard_count=4, row_count=25_000, feature_count=options.features, seed=hour)
     (directory / "_SUCCESS").touch()
     start_time = time.monotonic()
     status = client.wait_for_retrain(client.submit_retrain(directory.name), timeout_seconds=120)
@@ -123,8 +122,8 @@ def describe_delays(receipts, status, reader_count):
     return f"delay p50, p99, max {np.percentile(delays, [50, 99, 100]).round(2)} s, {reader_count - len(times)} missed"
 
 
-def run_phase(deployment, client, hours, reader_count, kills_follower):
-    context = multiprocessing.get_context("fork")
+def run_phase(deployment, client, hours, options, kills_follower):
+    context, reader_count = multiprocessing.get_context("fork"), options.readers
     counts, stop_event, queue = (
         [context.RawArray("q", 2) for _ in range(PROCESS_COUNT)],
         context.Event(),
@@ -139,11 +138,11 @@ def run_phase(deployment, client, hours, reader_count, kills_follower):
         arguments = deployment, range(index, reader_count, PROCESS_COUNT), version, process_counts, stop_event, queue
         context.Process(target=run_readers, args=arguments, daemon=True).start()
     wait_for_readers()
-    results = [("readers", *run_retrain(deployment, client, next(hours))) for _ in range(RETRAIN_COUNT)]
+    results = [("readers", *run_retrain(deployment, client, next(hours), options)) for _ in range(options.retrains)]
     print(f"{sum(item[1] for item in counts)} failed requests")
     if kills_follower:
         deployment.processes[next(name for name in REPLICAS if name != leader)].kill()
-        results.append(("readers, follower killed", *run_retrain(deployment, client, next(hours))))
+        results.append(("readers, follower killed", *run_retrain(deployment, client, next(hours), options)))
         wait_for_readers()
         print(f"the leader was {leader} and is {client.get_status().leader}")
     stop_event.set()
@@ -162,20 +161,24 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--readers", type=int, default=10_000)
     parser.add_argument("--repeats", type=int, default=3)
-    arguments, hours = parser.parse_args(), itertools.count()
+    parser.add_argument("--retrains", type=int, default=3, help="in each phase")
+    parser.add_argument("--features", type=int, default=400)
+    options, hours = parser.parse_args(), itertools.count()
     raise_descriptor_limit()
     with (
         tempfile.TemporaryDirectory() as directory,
         run_rolling_deployment(Path(directory), worker_count=2) as deployment,
     ):
         client = deployment.create_client("operator")
-        for index in range(arguments.repeats):
-            run_retrain(deployment, client, next(hours))  # It is cold, or answers the previous phase's abandoned polls.
-            for _ in range(RETRAIN_COUNT):
-                seconds, status = run_retrain(deployment, client, next(hours))
+        for index in range(options.repeats):
+            run_retrain(
+                deployment, client, next(hours), options
+            )  # It is cold, or answers the previous phase's abandoned polls.
+            for _ in range(options.retrains):
+                seconds, status = run_retrain(deployment, client, next(hours), options)
                 commit_seconds = status.rounds[-1].committed_at - status.submitted_at
                 print(f"no readers: retrain {seconds} s, {commit_seconds:.2f} s to its commit", flush=True)
-            run_phase(deployment, client, hours, arguments.readers, index == arguments.repeats - 1)
+            run_phase(deployment, client, hours, options, index == options.repeats - 1)
 
 
 if __name__ == "__main__":

@@ -49,11 +49,12 @@ busy machine. Each event follows a submission, and was run once. Every model had
 | Event | Longest gap in reads, s | In publication, s |
 |---|---|---|
 | A site with the leader and another of 5 replicas is killed; `site_readers` | 0.3 | 1.7 |
-| The same, frozen | 6.2 | 6.6 |
+| The same, frozen | 3.3 (6.2) | 4.5 (6.6) |
 | Killed, and suspended at once | 0.8 | 4.0 |
-| Frozen, and suspended at once | 6.2 | 12.9 |
+| Frozen, and suspended at once | 3.2 (6.2) | 7.3 (12.9) |
 | The leader's mount is empty | 0.3 | 2.9 |
 | The leader reaches the most workers, and two thirds of the rows | 0.3 | 3.8 |
 | Both relays of a site stall towards the leader | 0.4 | 1.7 |
 
-The frozen cases miss the 5 s for reads. The likely cause is a client's timeout on a replica that accepts its connection and never answers.
+The frozen cases first missed the 5 s for reads, with the figures in brackets. They were run again once the client held its polls with heartbeats.
+The other rows precede that change.

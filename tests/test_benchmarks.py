@@ -43,7 +43,7 @@ ARGUMENTS = {
     "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
     "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
     "--round-seconds 0.1",
-    "many_readers": "--readers 20 --repeats 1",
+    "many_readers": "--readers 20 --repeats 1 --retrains 1 --features 3",
     "month_of_retrains": "--retrains 2 --replicas 1 --manifest-shards 10",
     "object_store": "--server moto --cases small --files 2 --workers 1 --repeats 1",
     "peers": "--peer-python {python} --peers scikit-learn:float32:1e-5 --rows 8000 --features 3 --repeats 1",
@@ -52,7 +52,7 @@ ARGUMENTS = {
     "predict": "--rows 8000 --features 3",
     "rivals": "--plot {directory}/plot.png --cases regional --curvatures auto --shards 1",
     "rounds": "small --shards 10 --seeds 1 --warm-hours 1 --processes 1",
-    "routine_changes": "--events upgrade_nodes",
+    "routine_changes": "--events freeze_follower",
     "scaling": "8000x3 --shards 1 --repeats 1",
     "scheduler_simulation": "--seeds 1 --workers 4 --processes 1",
     "scoring": "--rows 100 --repeats 1 --formats onnx",
