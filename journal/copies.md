@@ -66,3 +66,5 @@ One thread hashed the 1.03 GB in 0.34 to 0.39 s, with 0.23 to 0.28 CPU s. `manif
   keeps the size and the modification time, a finished retrain is repeated only with a new manifest.
 
 [Shard registrations](shard-registrations.md) have since replaced the agreement among copies.
+
+Copies are now [verified while they load](verify-while-loading.md).
