@@ -48,7 +48,7 @@ Seconds of five warm retrains (three on the store), with the versions alternatin
 | Two copies, no manifest | 0.63 to 0.78, 1.68 | 1.76 to 2.21, 3.06 | 1.16 to 1.51, 1.01 |
 | Store at 20 MB/s a worker, manifest | 5.51 to 5.54 | 12.60 to 12.66, in an earlier series | 4.43 to 4.63, 1.07 to 1.10 |
 
-- Without a manifest, the leader also reads the root once, before and now. A comparison of two files needs both.
+- Without a manifest, the leader also reads the root once, before and now. A comparison of two files needs both. That row is from an earlier series; three later runs took 1.35 to 2.32 s, against 0.85 to 1.03 for 3a04804.
 - **From the page cache it is still slower than 3a04804,** by about as much as shared storage without any verification. Rounds 2 and 3, which read nothing, take 0.38 s instead of 0.24.
 - The store without a manifest took 1.07 to 1.09 reads too. In other series, single retrains with copies took up to 1.11.
   A root with only manifests took 1.04 to 1.14: there, a pool preloads some splits twice.
