@@ -28,6 +28,7 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.retrain.messages import ListingReport
 from detnewton.scheduler.messages import Holding, Inventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
@@ -36,6 +37,8 @@ SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, cl
 FEATURE_NAMES = SPEC.get_feature_names()
 ROW_BYTES = 1600
 FINGERPRINT_SECONDS = 0.003
+LISTING_SECONDS = 2e-5
+"""Both are for one file."""
 ONE_WAY_SECONDS = 0.115
 """An inventory is delayed by a wide-area round trip. No other message is."""
 
@@ -79,6 +82,15 @@ def fingerprint_holding(holding):
     return SnapshotFingerprints(holding.digest, holding.digest, shards)
 
 
+def answer_listing_request(request, assignment, workload, send_message):
+    """Report each snapshot as unchanged, after the time that its listing would take. No benchmark changes one."""
+    for count, snapshot in enumerate(request.snapshots, 1):
+        digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
+        report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
+        seconds = 2 * ONE_WAY_SECONDS + count * workload.file_count * LISTING_SECONDS
+        asyncio.get_running_loop().call_later(seconds, send_message, report)
+
+
 class SharedRows:
     def __init__(self):
         rows = generate_shard(SPEC, 0)
@@ -99,6 +111,15 @@ class SharedRows:
         assert not task.pending, "a round closed early, and the shared contribution cannot settle its sums"
         own_task = replace(task, hessian_senders=["sender"] * bool(task.hessian_senders))
         return task, *WorkerStep("sender", "", 1).evaluate(own_task, blob, 0, SPEC.rows_per_shard, rows, is_supplement)
+
+
+def scale_evaluation(evaluation, worker, row_count):
+    """Return the contribution of `worker` for `row_count` rows, and its Hessian if the task expects one."""
+    (task, result, hessian), scale = evaluation, row_count / SPEC.rows_per_shard
+    terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
+    terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
+    hessian = scale * hessian if task.expects_hessian(worker, result.is_supplement) else None
+    return replace(result, worker=worker, terms=terms, moments=moments), hessian
 
 
 @cache
@@ -164,19 +185,21 @@ class TimedEngine:
         if seconds > 0 or not evaluation.done():
             asyncio.get_running_loop().call_later(max(seconds, 0.02), self._finish_part, number, evaluation)
             return
-        splits, (task, result, hessian) = sorted(self._parts.pop(number)), evaluation.result()
-        scale = sum(map(self._row_counts.get, splits)) / SPEC.rows_per_shard
-        terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
-        terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
-        hessian = scale * hessian if task.expects_hessian(self._name, result.is_supplement) else None
-        self._on_result(
-            number, PartResult(splits, replace(result, worker=self._name, terms=terms, moments=moments), hessian)
+        splits = sorted(self._parts.pop(number))
+        contribution, hessian = scale_evaluation(
+            evaluation.result(), self._name, sum(map(self._row_counts.get, splits))
         )
+        self._on_result(number, PartResult(splits, contribution, hessian))
 
 
 class LightWorker:
     def __init__(self, name, index, workload, rows, start_times):
-        self.uplink = Uplink(self)
+        self.uplink = Uplink(
+            self,
+            on_listing_request=lambda request: answer_listing_request(
+                request, self._session.assignment, workload, self.uplink.send_message
+            ),
+        )
         self._name, self._index, self._start_times = name, index, start_times
         self._holding = workload.build_holding(index)
         self._fingerprints = fingerprint_holding(self._holding)

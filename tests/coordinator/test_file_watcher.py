@@ -14,8 +14,10 @@ from detnewton.control.state import ClusterState
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import list_snapshot_files
 from detnewton.nodes.coordinator import file_watcher, listing, snapshots
+from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.storage.archive.log import ResumeState
 from tests.control.world import CONFIG
 from tests.coordinator.idle_leader import submit_snapshot
 from tests.support.shards import write_shards
@@ -27,7 +29,10 @@ class Leader:
 
     def __init__(self, root):
         config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
-        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock())
+        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), ListingDelegator(Mock()))
+        self.term.log.load_resume_state.return_value = ResumeState(
+            published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None
+        )
         self.listed_snapshots = []
         self.after_listing = lambda: None
 
@@ -96,6 +101,11 @@ async def test_resubmitted_retrain_changes_its_files_only_after_an_older_snapsho
     assert (first_attempt.number, second_attempt.number) == (1, 2)
     assert first_attempt.files.digest != second_attempt.files.digest
     assert list(leader.term.state.retrains) == [retrain_id]
+
+
+async def test_a_repeated_submission_shares_the_listing_in_progress(leader):
+    assert len(set(await asyncio.gather(leader.submit_retrain(), leader.submit_retrain()))) == 1
+    assert leader.listed_snapshots == ["hour-2", "hour-1"]
 
 
 async def test_attempt_starts_once_and_before_it_is_saved(leader):
@@ -186,7 +196,9 @@ async def test_lost_root_is_named_instead_of_the_marker(leader, tmp_path):
 
 
 async def test_configured_marker_with_content_is_no_data_file(leader, tmp_path):
-    leader.term.lister = listing.WindowLister(replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")))
+    leader.term.lister = listing.WindowLister(
+        replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")), leader.term.log, ListingDelegator(Mock())
+    )
     for name in "hour-1/DONE", "hour-2/DONE":
         (tmp_path / name).write_text("2027-01-08\nby the nightly job\n")
     async with leader.watch_files() as watcher:
