@@ -19,7 +19,7 @@ _BUDGET_SHARE = 0.95
 """Of the summaries' memory, for sampled rows. The rest is for padding and for chance."""
 
 
-class _Job(NamedTuple):
+class _Compaction(NamedTuple):
     cached: CachedSplit
     chunk_index: int
     rows: SplitRows
@@ -48,10 +48,12 @@ class Compactor:
 
         The summaries of `row_bytes` of rows may take `budget`. With `must_free`, they are thinned below it too.
         """
-        jobs = [_Job(split.cached, *item) for split in splits for item in split.cached.chunks.items()]
+        jobs = [_Compaction(split.cached, *item) for split in splits for item in split.cached.chunks.items()]
         summaries = [(job.rows, job) for job in jobs if isinstance(job.rows, SummarizedRows)]
         budget -= sum(anchor.byte_count for anchor in {rows.anchor for rows, _ in summaries})
-        finished = (_Job(s.cached, index, s.cached.chunks[index]) for s in splits for index in s.list_finished_chunks())
+        finished = (
+            _Compaction(s.cached, index, s.cached.chunks[index]) for s in splits for index in s.list_finished_chunks()
+        )
         job = next((j for j in finished if not (isinstance(j.rows, SummarizedRows) or j.rows in self._running)), None)
         if sum(rows.byte_count for rows, _ in summaries) > budget or (must_free and not job and not self._running):
             thinnable = (item for item in summaries if item[0].stored_row_count > _MIN_THINNED_ROW_COUNT)
@@ -61,7 +63,7 @@ class Compactor:
             self._run_job(job, min(max(_BUDGET_SHARE * budget / row_bytes, 1e-6), MAX_SHARE))
         return job is not None
 
-    def _run_job(self, job: _Job, share: float) -> None:
+    def _run_job(self, job: _Compaction, share: float) -> None:
         cached, index, rows = job
         generator = np.random.default_rng()  # No data can be arranged against a seed that is not known.
         self._running.add(rows)
