@@ -141,7 +141,10 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         settings = self._build_settings()
         features, targets = validate_data(self, X, y, accept_sparse="csr", dtype=[np.float64, np.float32])
         if self.n_features_in_ > MAX_FEATURE_COUNT:
-            raise ValueError(f"X has {self.n_features_in_} features, and the limit is {MAX_FEATURE_COUNT}")
+            raise ValueError(
+                f"X has {self.n_features_in_} features, and the limit is {MAX_FEATURE_COUNT}: "
+                "the estimator has no id fields, so use `detnewton train --ids`"
+            )
         check_classification_targets(targets)
         classes, labels = np.unique(targets, return_inverse=True)
         if len(classes) != 2:

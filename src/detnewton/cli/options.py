@@ -179,7 +179,7 @@ def add_optimizer_options(parser: argparse.ArgumentParser, *, has_penalties: boo
             "--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})"
         )
         group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
-    group.add_argument("--id-l2", type=float, metavar="X", help="--l2 for ids (default: by the row count)")
+        group.add_argument("--id-l2", type=float, metavar="X", help="--l2 for ids (default: by the row count)")
     group.add_argument(
         "--max-ids", type=int, metavar="N", help=f"drop the rarest ids beyond this count (default: {DEFAULT_MAX_IDS})"
     )

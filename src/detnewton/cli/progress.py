@@ -8,6 +8,7 @@ from detnewton.formats.reports import RetrainState
 from detnewton.model import Model
 
 QUIET_SECONDS = 2.0
+_LISTED_COLUMN_COUNT = 5
 ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>17}  {:>8}  {:>7}"
 HEADER = ROW_FORMAT.format("round", "kind", "loss", "gap", "coverage", "effective workers", "exponent", "seconds")
 
@@ -65,10 +66,29 @@ def describe_replacement(status: RetrainStatus) -> str:
     )
 
 
+def print_omitted_values(model: Model) -> None:
+    """Report the categories and the ids that have no coefficient of their own."""
+    if shares := sorted((model.other_shares or {}).items(), key=lambda item: -item[1]):
+        listed = ", ".join(f"{100 * share:.3g}% in {name!r}" for name, share in shares[:_LISTED_COLUMN_COUNT])
+        suffix = f" and less in {len(shares) - _LISTED_COLUMN_COUNT} more columns" * (
+            len(shares) > _LISTED_COLUMN_COUNT
+        )
+        print_progress(
+            f"rows whose rare category --categorical has folded into `other`: {listed}{suffix}; "
+            "--ids gives every value a coefficient"
+        )
+    if model.ids and model.ids.dropped_id_count:
+        print_progress(
+            f"--max-ids has dropped the {model.ids.dropped_id_count} rarest ids, "
+            f"which occur in {model.ids.dropped_row_count} rows"
+        )
+
+
 def describe_model(model: Model) -> str:
     missing = f", missing shards: {', '.join(model.missing_shards)}" if model.missing_shards else ""
+    ids = f"{sum(model.ids.id_counts)} ids in {len(model.id_fields)} fields, " if model.ids else ""
     return (
-        f"version {model.version}: {len(model.feature_names)} features, "
+        f"version {model.version}: {len(model.feature_names)} features, {ids}"
         f"{'converged' if model.converged else 'not converged'} after {model.round_count} rounds "
         f"({model.pooled_round_count} pooled), coverage {model.coverage:.1%}{escape_line(missing)}"
     )

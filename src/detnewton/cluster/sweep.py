@@ -19,11 +19,16 @@ DEFAULT_HOLDOUT_FRACTION = 0.1
 class Penalties(NamedTuple):
     l2: float
     l1: float
+    id_l2: float | None = None
+
+    def get_fields(self) -> dict[str, float]:
+        return {name: value for name, value in self._asdict().items() if value is not None}
 
 
 class Candidate(msgspec.Struct, frozen=True, kw_only=True):
     l2: float
     l1: float
+    id_l2: float | msgspec.UnsetType = msgspec.UNSET
     version: int
     retrain_id: str
     converged: bool
@@ -39,7 +44,12 @@ class SweepReport(msgspec.Struct, frozen=True):
     best: Candidate
 
 
-def order_grid(l2_values: Iterable[float], l1_values: Iterable[float], start: Model | None = None) -> list[Penalties]:
+def order_grid(
+    l2_values: Iterable[float],
+    l1_values: Iterable[float],
+    start: Model | None = None,
+    id_l2_values: Iterable[float] = (),
+) -> list[Penalties]:
     """Return every pair, so that consecutive pairs are adjacent in the grid and the first is the corner near `start`.
 
     A cold start is nearest to the strongest penalties.
@@ -52,7 +62,10 @@ def order_grid(l2_values: Iterable[float], l1_values: Iterable[float], start: Mo
     for l1 in order_values(set(l1_values), start.l1 if start else math.inf):
         grid += [Penalties(l2, l1) for l2 in l2_order]
         l2_order.reverse()
-    return grid
+    id_order = sorted(set(id_l2_values), reverse=True)
+    return [
+        item._replace(id_l2=value) for index, value in enumerate(id_order) for item in grid[:: (-1) ** index]
+    ] or grid
 
 
 def train_candidates(
@@ -65,7 +78,7 @@ def train_candidates(
     files_digests = set()
     for penalties in grid:
         # Held-out rows are scored by the workers that answer a round, so a comparison needs all of them in each.
-        fields = {**penalties._asdict(), "minimum_coverage": 1.0, "initial_model": initial_model}
+        fields = {**penalties.get_fields(), "minimum_coverage": 1.0, "initial_model": initial_model}
         result = run_retrain(**fields)
         files_digests.add(result.files_digest)
         if result.model.converged:
@@ -82,6 +95,7 @@ def summarize_candidate(result: TrainingResult) -> Candidate:
     return Candidate(
         l2=model.l2,
         l1=model.l1,
+        id_l2=model.ids.l2 if model.ids else msgspec.UNSET,
         version=model.version,
         retrain_id=model.retrain_id,
         converged=model.converged,

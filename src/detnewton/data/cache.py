@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from detnewton.data.chunks import ChunkSummary
+from detnewton.data.id_blocks import SnapshotDictionaries
 from detnewton.data.loading import SplitSource
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
@@ -104,6 +105,7 @@ class SplitCache:
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
+        self.dictionaries = SnapshotDictionaries(lambda byte_count: self.release_bytes(-byte_count))
         self._splits: dict[SplitKey, CachedSplit] = {}
         """From the least to the most recently allocated."""
         self._windows: dict[str, tuple[DataSettings, Collection[str]]] = {}

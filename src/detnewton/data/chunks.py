@@ -21,6 +21,7 @@ from detnewton.data.table_file import BATCH_ROW_COUNT, RowSpan
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSummary
 from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.parquet.fields import SCRATCH_BYTES, STACK_SHAPE, Job
@@ -40,6 +41,8 @@ THREAD_BUFFER_BYTES = 32 * 2**20
 _SHORT_CHUNK_ROW_COUNT = 2**18
 _LONG_CHUNK_ROW_BYTES = 96
 """For each row beyond the former: copies of the label, the weight and the offset, and two threads' columns."""
+_LOADING_ENTRY_BYTES = 64
+"""For an entry of a list of ids: Arrow's levels and values, its key, and copies of its slot and value."""
 
 
 @dataclass(frozen=True)
@@ -66,6 +69,10 @@ class ColumnPlan:
     """What a row takes in addition until its chunk is loaded."""
     mismatch: str | None
     """How the file's own features differ from the requested ones."""
+    id_names: frozenset[str] = frozenset()
+    """The columns of id fields that the file has."""
+    list_names: tuple[str, ...] = ()
+    """The stored name of each that holds lists or vectors, once for each of its fields."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +87,8 @@ class Segment:
     holdout_seed: int
     corrections: tuple[Correction, ...] = ()
     """Those whose columns the file has."""
+    list_length: float = 0.0
+    """The mean count of a row's entries in `plan.list_names`."""
 
     @property
     def rows(self) -> range:
@@ -88,6 +97,7 @@ class Segment:
     @property
     def peak_byte_count(self) -> int:
         byte_count = self.span.row_count * (self.plan.row_byte_count + self.plan.buffer_row_byte_count)
+        byte_count += int(self.span.row_count * self.list_length * _LOADING_ENTRY_BYTES)
         return byte_count + max(self.span.row_count - _SHORT_CHUNK_ROW_COUNT, 0) * _LONG_CHUNK_ROW_BYTES
 
     def read_roles(self) -> tuple[np.ndarray, ...]:
@@ -125,7 +135,7 @@ class Chunk:
 
     @property
     def byte_count(self) -> int:
-        return sum(segment.span.row_count * segment.plan.row_byte_count for segment in self.segments)
+        return int(sum(len(item.rows) * (item.plan.row_byte_count + 8 * item.list_length) for item in self.segments))
 
     @property
     def peak_byte_count(self) -> int:
@@ -178,6 +188,8 @@ class ChunkLoader:
         roles: Iterable[tuple[np.ndarray, ...]],
         segment_columns: list[SegmentColumn],
         memory: TileMemory,
+        id_blocks: Sequence[IdBlock] = (),
+        id_hashes: bytes = b"",
     ) -> None:
         """`roles` has the result of `read_roles` for each segment."""
         self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
@@ -185,12 +197,12 @@ class ChunkLoader:
         self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
         feature_count = len(self._plan.feature_names)
         self._builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
-        self._segment_columns = segment_columns
+        self._segment_columns, self._id_blocks, self._id_hashes = segment_columns, id_blocks, id_hashes
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
         self._jobs, self._job_bounds = self._plan_jobs()
 
     def load_rows(self, thread_count: int, report_progress: Callable[[float], None]) -> tuple[SplitRows, ChunkSummary]:
-        columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes])
+        columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes], np.int64)
         pages = self._segments[0].span.pages if len(self._segments) == 1 else None
         has_read_ahead = pages is not None and pages.layout.file.is_local and pages.layout.file.has_read_ahead
         task_bytes = _READ_AHEAD_TASK_BYTES if has_read_ahead else _TASK_BYTES
@@ -199,13 +211,13 @@ class ChunkLoader:
         read_byte_count = int(self._jobs[:, is_decodable, Job.BYTE_COUNT].sum())
         task_count = math.ceil(max(self._row_count * self._plan.row_byte_count, read_byte_count) / task_bytes)
         thread_count = min(thread_count, max(thread_count * BATCH_ROW_COUNT // self._row_count, 2))
-        task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns))
+        task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns)) or 1
 
         def store_columns(task: np.ndarray) -> None:
             stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()
             if remaining := [column for column in task.tolist() if column not in stored]:
                 self._store_from_arrow(remaining)
-            report_progress(len(task) / len(columns))
+            report_progress(len(task) / (len(columns) or 1))
 
         for segment in self._segments:
             segment.span.retain_rows(segment.rows)
@@ -215,10 +227,12 @@ class ChunkLoader:
         rows = SplitRows([self._builder], len(columns))
         for column in self._segment_columns:
             rows.add_segment_column(column)
+        for block in self._id_blocks:
+            rows.add_id_block(block)
         if not self._plan.allows_missing:
             rows.absent_column = min((i for item in self._segments for i in item.plan.absent_indexes), default=None)
         return rows, ChunkSummary(
-            column_hashes=self._builder.get_column_hashes().tobytes() + self._role_hashes.tobytes(),
+            column_hashes=self._builder.get_column_hashes().tobytes() + self._role_hashes.tobytes() + self._id_hashes,
             byte_count=rows.byte_count,
             row_count=rows.row_count,
             training_row_count=rows.training_row_count,
@@ -233,7 +247,7 @@ class ChunkLoader:
         """Return the jobs by row group and by feature, with targets relative to a column, and each segment's first."""
         parts = []
         for segment in self._segments:
-            if segment.span.pages is None:
+            if segment.span.pages is None or not self._plan.feature_names:
                 return np.zeros((1, len(self._plan.feature_names), len(Job)), np.int64), []
             with translate_read_errors(segment.context):
                 parts.append(segment.span.pages.plan_jobs(segment.plan.flat_names, segment.rows))

@@ -12,7 +12,10 @@ from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.ids.arrow_cells import is_id_type
 from detnewton.objective.column_patterns import format_names, match_patterns
+from detnewton.objective.encoding import IdColumn, list_id_columns
+from detnewton.objective.id_fields import divide_columns
 from detnewton.scoring import parse_element_name
 from detnewton.vectors import check_categorical_vector, is_vector
 
@@ -33,8 +36,12 @@ def get_role_columns(settings: DataSettings) -> list[str]:
 def select_features(table: TableFile, settings: DataSettings) -> list[str]:
     """Return the input columns in file order, after checking their types. Without an encoding, each is a feature."""
     names = list_selected_columns(table, settings)
-    categorical_names = select_categorical(names, settings)
-    check_columns(table, [name for name in names if name not in categorical_names], categorical_names)
+    dense_names, id_fields = divide_columns(names, settings)
+    if len(dense_names) > MAX_FEATURE_COUNT:
+        raise InputError(f"{len(dense_names)} features are selected, and the limit is {MAX_FEATURE_COUNT}")
+    categorical_names = select_categorical(dense_names, settings)
+    check_columns(table, [name for name in dense_names if name not in categorical_names], categorical_names)
+    check_id_columns(table, list_id_columns(id_fields))
     return names
 
 
@@ -47,7 +54,9 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     roles = get_role_columns(settings)
     check_columns(table, roles)
     reserved = {*_list_index_columns(table), *map(table.resolve_name, settings.reserved_columns or ())}
-    reserved.update(map(table.resolve_name, set(settings.segments or ()).difference(settings.categorical)))
+    reserved.update(
+        map(table.resolve_name, set(settings.segments or ()).difference(settings.categorical, settings.ids or ()))
+    )
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
@@ -57,9 +66,20 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     names = [name for name in names if name not in excluded]
     if not names:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
-    if len(names) > MAX_FEATURE_COUNT:
-        raise InputError(f"{len(names)} features are selected, and the limit is {MAX_FEATURE_COUNT}")
-    return names
+    return [IdColumn(name, vector_length=table.sparse_lengths.get(name, 0)).selected_name for name in names]
+
+
+def check_id_columns(table: TableFile, columns: Iterable[IdColumn]) -> None:
+    """Raise `InputError` unless each of the columns occurs exactly once and has a type that suits its field."""
+    counts = Counter([*table.schema.names, *table.vector_types])
+    for column in columns:
+        name = table.resolve_name(column.name)
+        if column.edges is not None or counts[name] != 1:
+            check_columns(table, [name], parses_text=True)
+        data_type = table.vector_types.get(name) or table.schema.field(name).type
+        if not ((is_vector if column.vector_length else is_id_type)(data_type) or pa.types.is_null(data_type)):
+            expected = "vectors" if column.vector_length else "ids: text, integers or lists of them"
+            raise InputError(f"column {name!r} has type {data_type}, expected {expected}")
 
 
 def check_columns(
@@ -87,7 +107,7 @@ def check_columns(
         if is_vector(types[name]):
             raise InputError(
                 f"column {name!r} must hold vectors of 1 to {MAX_FEATURE_COUNT} elements, but its first vector has "
-                "another length or it has no vector; convert or exclude it"
+                "another length or it has no vector; convert or exclude it, or name it in --ids if it lists ids"
             )
         if index >= len(numeric_names):
             if not is_categorical_type(types[name]):

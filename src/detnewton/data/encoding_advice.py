@@ -30,8 +30,10 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
 from detnewton.objective.column_patterns import format_names
+from detnewton.objective.id_fields import divide_columns
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "
+_IDS_HINT = ". For a column with many distinct values, use --ids in place of --categorical"
 _MAX_MARKER_SHARE = 0.1
 """Of a numeric column's distinct cells."""
 
@@ -48,6 +50,7 @@ def _find_needed_options(
         table = open_table(file, settings)
         types = dict(zip(table.schema.names, table.schema.types, strict=True))
         selected = list_selected_columns(table, settings) if names is None else list(match_columns(table, names))
+        selected = divide_columns(selected, settings)[0] if names is None else selected
         categorical_names = select_categorical(selected, settings)
         numeric_names = []
         for name in selected:
@@ -80,9 +83,12 @@ def _add_advice(
     if not groups:
         return message
     arguments = " ".join(_format_option(option, names, settings) for option, names in groups.items())
+    hint = _IDS_HINT * ("categorical" in groups)
     for format_list in (repr, format_names):
         findings = "; ".join(f"{_DESCRIPTIONS[option]} {format_list(names)}" for option, names in groups.items())
-        result = f"{message.partition(_ADVICE_PREFIX)[0]}{_ADVICE_PREFIX}{findings}. To train on it, add {arguments}"
+        result = (
+            f"{message.partition(_ADVICE_PREFIX)[0]}{_ADVICE_PREFIX}{findings}{hint}. To train on it, add {arguments}"
+        )
         if max_length is None or len(result) <= max_length:
             break
     return result

@@ -17,13 +17,15 @@ import xxhash
 
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
-from detnewton.data.columns import check_columns, get_role_columns, match_columns, select_features
+from detnewton.data.columns import check_columns, check_id_columns, get_role_columns, match_columns, select_features
 from detnewton.data.corrections import compute_corrections, select_readable_corrections
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.id_blocks import SnapshotDictionaries, load_id_blocks
+from detnewton.data.id_columns import count_list_entries
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.remote_parquet import read_tail
@@ -35,13 +37,15 @@ from detnewton.data.tables import TableFile, is_empty_file, open_stored_table, o
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
+from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.column_patterns import format_names
 from detnewton.objective.corrections import Correction
-from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
+from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
+from detnewton.objective.id_fields import divide_columns
 from detnewton.scoring import fold_column_name
 
 PARSER_SHARE = 0.25
@@ -242,7 +246,7 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
         names = select_features(table, settings)
         is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
-        return names, is_large or any(table.read_spans(names[:1])), unselected_names
+        return names, is_large or any(table.read_spans(list(match_columns(table, names[:1])))), unselected_names
 
 
 class SplitReader:
@@ -264,6 +268,7 @@ class SplitReader:
         is_direct: bool = False,
         count_bytes: Callable[[int], None] = lambda _byte_count: None,
         decode_semaphore: AbstractContextManager[object] | None = None,
+        dictionaries: SnapshotDictionaries | None = None,
     ) -> None:
         """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read.
 
@@ -271,6 +276,7 @@ class SplitReader:
         buffers. A chunk that still waits for the store does not hold it.
         """
         self._decode_semaphore = decode_semaphore or nullcontext()
+        self._dictionaries = dictionaries or SnapshotDictionaries()
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
@@ -349,6 +355,10 @@ class SplitReader:
                         raise InputError(plan.mismatch)
                     self.has_exact_features &= plan.mismatch is None
                     segment = Segment(span, f"file {table.path}", plan, roles, self._settings.holdout_fraction, seed)
+                    if plan.list_names:
+                        segment = replace(
+                            segment, list_length=count_list_entries(span, plan.list_names) / span.row_count
+                        )
                     count = math.ceil(segment.peak_byte_count / max_byte_count)
                     bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
                     for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
@@ -368,9 +378,23 @@ class SplitReader:
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
             segment_columns = chunk.read_segment_columns()
+            id_blocks, id_hashes = list[IdBlock](), b""
+            if id_fields := self._encoding and self._encoding.id_fields:
+                id_share = decoding_share * len(id_fields) / (len(id_fields) + len(self._feature_names))
+                decoding_share -= id_share
+                id_blocks, id_hashes = load_id_blocks(
+                    chunk,
+                    id_fields,
+                    self.source.snapshot,
+                    self._dictionaries,
+                    1 if self.has_large_pages else thread_count,
+                    lambda share: report_progress(id_share * share),
+                )
             lock = threading.Lock() if self.has_large_pages else None
             segments = [replace(item, span=encode_span(item.span, self._encoding, lock)) for item in chunk.segments]
-            loader = ChunkLoader(replace(chunk, segments=segments), roles, segment_columns, memory)
+            loader = ChunkLoader(
+                replace(chunk, segments=segments), roles, segment_columns, memory, id_blocks, id_hashes
+            )
             rows, summary = loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
             if self.source.corrections:
                 rows.set_corrections(np.concatenate(list(map(compute_corrections, chunk.segments))))
@@ -405,7 +429,12 @@ class _Schema:
 
     def __init__(self, table: TableFile) -> None:
         self.table = table
-        self._key = table.schema.serialize().to_pybytes(), table.is_text, tuple(table.vector_types)
+        self._key = (
+            table.schema.serialize().to_pybytes(),
+            table.is_text,
+            tuple(table.vector_types),
+            *table.sparse_lengths.items(),
+        )
 
     def __hash__(self) -> int:
         return hash(self._key)
@@ -437,13 +466,23 @@ def _plan_columns(
         [name for name in inputs if inputs[name] in categorical_names],
     )
     absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
+    id_fields = encoding.id_fields or () if encoding else ()
+    id_columns = list_id_columns(id_fields)
+    id_inputs = match_columns(table, [column.name for column in id_columns])
+    id_names = frozenset(
+        column.name for column in id_columns if table.resolve_name(column.name) in {*id_inputs, *table.vector_types}
+    )
+    check_id_columns(table, (column for column in id_columns if column.name in id_names))
     segment_names = dict.fromkeys(settings.segments or (), False)
     try:
         for name in match_columns(table, segment_names).values():
             check_columns(table, [], [name])
             segment_names[name] = True
         check_columns(table, [], list(segment_names))
-        extra_names = [name for name in select_features(table, settings) if name not in inputs]
+        check_id_columns(table, id_columns)
+        dense_names, own_fields = divide_columns(select_features(table, settings), settings)
+        extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]
+        extra_names = [name for name in extra_names if name not in inputs and name not in id_inputs]
         mismatch = None
         if absent_indexes or extra_names:
             mismatch = (
@@ -459,17 +498,21 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
-    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names or id_names)
+    buffer_row_byte_count += 16 * sum(len(field.columns) > 1 for field in id_fields)
+    field_names = [
+        table.resolve_name(item.name) for field in id_fields for item in field.columns if item.name in id_names
+    ]
     encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,
-        input_names=list(inputs | match_columns(table, list(filter(segment_names.get, segment_names)))),
+        input_names=[*inputs | match_columns(table, list(filter(segment_names.get, segment_names))), *field_names],
         segment_names=segment_names,
         indexes=indexes,
         absent_indexes=absent_indexes,
         flat_names=list(map(flat_names.get, feature_names)),
         item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
-        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names)) + len(segment_names),
+        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
         absent_values={
@@ -477,4 +520,6 @@ def _plan_columns(
             for feature in encoded_features
         },
         allows_missing=settings.missing is not None,
+        id_names=id_names,
+        list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),
     )

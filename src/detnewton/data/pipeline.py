@@ -41,7 +41,6 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
-from detnewton.objective.encoding import group_feature_names
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
 
@@ -386,6 +385,7 @@ class SplitPipeline:
             is_direct=is_direct,
             count_bytes=self._count_read_bytes,
             decode_semaphore=self._decode_semaphore,
+            dictionaries=self._cache.dictionaries,
         )
         is_verified = False
         try:
@@ -425,12 +425,12 @@ class SplitPipeline:
             has_many_stalls = sum(other.is_stalled for other in self._loads.values()) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or (byte_count and cached.batch_byte_count is None):
             probe_first_reads(source, report_progress)
-        column_names = list(group_feature_names(feature_names, encoding))
+        column_names = encoding.list_input_names() if encoding else list(feature_names)
         if cached.batch_byte_count is None:
             cached.batch_byte_count = check_batch_bytes(
                 source,
                 self.memory_limit,
-                encoding.list_categorical_names() if encoding else (),
+                encoding.list_text_names() if encoding else (),
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=[*get_role_columns(settings), *column_names],

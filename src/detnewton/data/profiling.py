@@ -1,6 +1,7 @@
 """One pass over a split that counts its categories and finds its missing cells."""
 
 import math
+import posixpath
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -8,6 +9,7 @@ from functools import partial
 
 import numpy as np
 import pyarrow as pa
+import xxhash
 
 from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.data import cells
@@ -20,7 +22,9 @@ from detnewton.data.tables import is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.objective.buckets import SampleSum
 from detnewton.objective.categories import CAST_ADVICE, InexactCategoryError, format_cell
+from detnewton.objective.column_patterns import match_patterns
 from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import restore_float_type
 from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
@@ -44,11 +48,16 @@ def profile_split(
     with translate_read_errors(f"file {file.path}"):
         table = open_table(file, settings, max_span_bytes=max_span_bytes)
     counts: dict[str, Counter[str]] = {name: Counter() for name in select_categorical(column_names, settings)}
+    bucket_names = match_patterns(column_names, settings.bucket or (), "bucket")
     stored_names = set(match_columns(table, column_names).values())
     categorical_names = [name for name in counts if name in stored_names]
-    numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
+    numeric_names = [
+        name
+        for name in column_names
+        if name in stored_names and name not in counts and (settings.missing or name in bucket_names)
+    ]
     role_names = [] if settings.weight is None else [settings.weight]
-    sketches = SketchSum()
+    sketches, sample_sum = SketchSum(), SampleSum()
     missing_columns, row_count, weight_sums = set(), 0, []
     with translate_read_errors(f"file {table.path}"):
         try:
@@ -72,7 +81,11 @@ def profile_split(
                 values = cells.convert_column(column, name, part, allows_missing=True)
                 rows = slice(start := part.first_row - span.first_row, start + len(values))
                 sketches.add_values(name, values if has_weight is None else values[has_weight[rows]])
-                if np.isnan(values).any():
+                if name in bucket_names:
+                    sample_sum.add_values(
+                        name, values, part.first_row, xxhash.xxh3_64_intdigest(posixpath.basename(table.path).encode())
+                    )
+                if settings.missing and np.isnan(values).any():
                     missing_columns.add(name)
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
@@ -93,6 +106,7 @@ def profile_split(
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
         sketches=sketches.merge_columns(),
+        samples=sample_sum.samples,
     )
 
 

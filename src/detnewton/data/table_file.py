@@ -79,6 +79,8 @@ class TableFile:
     vector_lengths: dict[str, int] = field(default_factory=dict)
     select_rows: Callable[[range], "TableFile"] | None = None
     """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
+    sparse_lengths: dict[str, int] = field(default_factory=dict)
+    """Of the columns of Spark vectors that are too long to be listed as their elements. Each is an id field."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""

@@ -36,6 +36,7 @@ from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
+from detnewton.objective.column_patterns import match_names
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -75,7 +76,14 @@ def open_table(
         lengths = default_lengths or {}
         return lengths.get(field.name) or lengths.get(fold_name(field.name)) or _read_sibling_length(file, field)
 
-    return _adapt_table(table, table, *_find_vector_lengths(file, table.schema, find_default_length))
+    patterns = dialect.ids or () if isinstance(dialect, DataSettings) else ()
+    id_names = {name for pattern in patterns for name in match_names(table.schema.names, pattern)}
+    lengths, null_names = _find_vector_lengths(file, table.schema, id_names, find_default_length)
+    long_names = {name for name, length in lengths.items() if length > MAX_FEATURE_COUNT}
+    sparse_names = (name for name in sorted(long_names) if pa.types.is_struct(table.schema.field(name).type))
+    dense_lengths = {name: length for name, length in lengths.items() if name not in long_names | id_names}
+    adapted = _adapt_table(table, table, dense_lengths, null_names)
+    return replace(adapted, sparse_lengths={name: lengths[name] for name in sparse_names})
 
 
 def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[str] | None) -> bool:
@@ -173,20 +181,22 @@ def is_empty_file(file: DataFile) -> bool:
 
 
 def _find_vector_lengths(
-    file: DataFile, schema: pa.Schema, find_default_length: Callable[[pa.Field], int | None]
+    file: DataFile, schema: pa.Schema, id_names: Collection[str], find_default_length: Callable[[pa.Field], int | None]
 ) -> tuple[dict[str, int], set[str]]:
-    """Return the length of each vector column that can be expanded, and the columns that have no vector.
+    """Return the length of each vector column but the lists among `id_names`, and the columns that have no vector.
 
     Spark writes an empty partition as a file with no rows, which takes its lengths from the files beside it.
     """
     lengths, null_names = {}, set()
     for field in schema:
+        if field.name in id_names and not pa.types.is_struct(field.type):
+            continue
         if is_vector(field.type) and len(schema.get_all_field_indices(field.name)) == 1:
             length = getattr(field.type, "list_size", None) or _read_vector_length(file, field)
             if length is None:
                 null_names.add(field.name)
                 length = find_default_length(field)
-            if length and 0 < length <= MAX_FEATURE_COUNT:
+            if length and length > 0:
                 lengths[field.name] = length
     return lengths, null_names
 

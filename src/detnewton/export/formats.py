@@ -6,6 +6,7 @@ from pathlib import Path
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
 from detnewton.model import Model
+from detnewton.objective.column_patterns import format_names
 
 
 class ExportFormat(enum.StrEnum):
@@ -17,6 +18,11 @@ class ExportFormat(enum.StrEnum):
 
 def encode_model(model: Model, export_format: ExportFormat) -> bytes:
     """Return the file's content, after checking that it loads and scores as `model` does."""
+    if names := [field.name for field in model.id_fields]:
+        raise InputError(
+            f"format {export_format} cannot hold the id fields {format_names(names)} in one file: "
+            "export with --format json --output FILE, and score with detnewton.Model or `detnewton predict`"
+        )
     try:
         match export_format:
             case ExportFormat.JSON:
@@ -36,4 +42,7 @@ def encode_model(model: Model, export_format: ExportFormat) -> bytes:
 
 
 def export_model(model: Model, export_format: ExportFormat, path: Path) -> None:
-    write_atomically(path, encode_model(model, ExportFormat(export_format)))
+    if export_format == ExportFormat.JSON:
+        model.save(path)
+    else:
+        write_atomically(path, encode_model(model, ExportFormat(export_format)))

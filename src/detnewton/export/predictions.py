@@ -20,17 +20,21 @@ import pyarrow.parquet as pq
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
-from detnewton.data.columns import check_categorical_elements, check_columns
+from detnewton.data.columns import check_categorical_elements, check_columns, check_id_columns
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_path_errors, translate_read_errors
+from detnewton.data.id_columns import read_id_parts
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
+from detnewton.ids.fields import FieldEntries, join_entries
+from detnewton.ids.margins import IdScorer
 from detnewton.model import Model
+from detnewton.objective.encoding import IdColumn, list_id_columns
 from detnewton.scoring import check_vector_length, compute_probabilities
 from detnewton.terms import NumericTerm, Term, sum_terms
 
@@ -71,6 +75,11 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
     return products
 
 
+def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldEntries:
+    parts = read_id_parts(replace(span, read_batches=lambda _name: None), column)
+    return join_entries([entries for part in parts for entries in scorer.hash_columns({column: part})])
+
+
 def find_input_files(input_path: str) -> list[DataFile]:
     with translate_path_errors():
         return find_files(input_path)
@@ -81,11 +90,13 @@ def open_input(
 ) -> tuple[TableFile, list[str]]:
     """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
     numeric_names, categorical_names = model.list_input_columns()
-    names, lengths = numeric_names + categorical_names, model.scorer.vector_lengths
+    id_columns, lengths = list_id_columns(model.id_fields), model.scorer.vector_lengths
+    names = [*numeric_names, *categorical_names, *(column.name for column in id_columns)]
     table = open_table(file, dialect, empty_rows=empty_rows, default_lengths=lengths, input_names=names)
     for name, length in table.vector_lengths.items():
         check_vector_length(name, length, lengths)
     check_columns(table, numeric_names, categorical_names, parses_text=True)
+    check_id_columns(table, id_columns)
     check_categorical_elements(table, (term.name for term in model.scorer.category_terms if term.column.category_type))
     return table, names
 
@@ -115,7 +126,10 @@ def create_executor() -> Executor:
 def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:
     terms = model.scorer.terms
     tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
-    return sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
+    margins = sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
+    if scorer := model.id_scorer:
+        margins += scorer.compute_margins(list(executor.map(partial(_read_id_column, scorer, span), scorer.columns)))
+    return margins
 
 
 def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:

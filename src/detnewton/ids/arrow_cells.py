@@ -1,10 +1,12 @@
 """Arrow columns as `IdCells`, which refer to Arrow's own buffers."""
 
+from dataclasses import replace
+
 import numpy as np
 import pyarrow as pa
 
-from detnewton.arrow_arrays import convert_to_numpy, read_validity
-from detnewton.ids.cells import IdCells, PackedTexts, convert_lists, convert_numbers
+from detnewton.arrow_arrays import convert_to_numpy, factorize_column, read_validity
+from detnewton.ids.cells import IdCells, PackedTexts, convert_cells, convert_lists, convert_numbers
 
 _NUMBER_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 _OFFSET_TYPES = {
@@ -62,6 +64,9 @@ def convert_arrow_cells(column: pa.Array | pa.ChunkedArray) -> IdCells:
         indices = indices if indices.type == pa.int32() else indices.cast(pa.int32())
         cells.indices = convert_to_numpy(indices, np.dtype(np.int32), -1)
         return cells
+    if pa.types.is_decimal(data_type) and data_type.scale:  # Arrow would write 0E-18.
+        distinct, indices = factorize_column(array)
+        return replace(convert_cells(list(distinct)), indices=indices)
     cells = convert_arrow_cells(array.cast(pa.large_string() if _is_formatted(data_type) else pa.large_binary()))
     cells.has_numbers = pa.types.is_decimal(data_type) and array.null_count < count
     return cells

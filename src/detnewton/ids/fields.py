@@ -1,13 +1,14 @@
 """The entries of each kind of id field, from the keys or the numbers of its columns."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from detnewton.errors import CellError
-from detnewton.ids.cells import IdCells
+from detnewton.ids.cells import IdCells, convert_cells
 from detnewton.ids.keys import cross_keys, hash_integers
+from detnewton.objective.encoding import IdColumn
 
 
 class FieldEntries(NamedTuple):
@@ -66,3 +67,14 @@ def join_entries(parts: Sequence[FieldEntries]) -> FieldEntries:
         return FieldEntries(keys, offsets)
     values = [np.ones(len(part.keys), np.float32) if part.values is None else part.values for part in parts]
     return FieldEntries(keys, offsets, np.concatenate(values))
+
+
+def convert_id_column(column: IdColumn, values: Any) -> IdCells | FieldEntries:
+    """Return the entries, or the cells if those are still to be hashed."""
+    if column.edges is not None:
+        return find_buckets(values, column.edges)
+    if column.vector_length:
+        from detnewton.ids.sparse_vectors import convert_vectors
+
+        return convert_vectors(values, column.vector_length)
+    return convert_cells(values)

@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 
 from detnewton.errors import CellError, InputError
-from detnewton.ids.cells import IdCells, compute_item_keys, convert_cells
+from detnewton.ids.cells import IdCells, compute_item_keys
 from detnewton.ids.coefficients import IdCoefficients
-from detnewton.ids.fields import FieldEntries, cross_entries, expand_items, find_buckets
+from detnewton.ids.fields import FieldEntries, convert_id_column, cross_entries, expand_items
 from detnewton.objective.encoding import IdColumn, IdField, list_id_columns
 from detnewton.terms import NumericTerm
 
@@ -24,29 +24,30 @@ class IdScorer:
         self._coefficients = coefficients
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
 
-    def check_cells(self, name: str, cells: IdCells) -> None:
-        if cells.has_numbers and name in self._coefficients.leading_zero_columns:
-            raise InputError(
-                f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
-                "read the column as text"
-            )
-
     def convert_columns(self, values: Mapping[IdColumn, Any]) -> list[FieldEntries]:
         """`values` has the cells of some columns. Those of a column with `edges` are an array of numbers."""
-        converted: list[Any] = []
+        converted = {}
         for column, cells in values.items():
             try:
-                converted.append(convert_column(column, cells))
+                converted[column] = convert_id_column(column, cells)
             except CellError as error:
                 raise InputError(f"column {column.name!r}: {error} (row index {error.row_index})") from None
             except (TypeError, ValueError, NotImplementedError) as error:
                 raise InputError(f"column {column.name!r} must hold ids: {error}") from error
-            if isinstance(converted[-1], IdCells):
-                self.check_cells(column.name, converted[-1])
-        keys = iter(compute_item_keys([item for item in converted if isinstance(item, IdCells)]))
+        return self.hash_columns(converted)
+
+    def hash_columns(self, converted: Mapping[IdColumn, IdCells | FieldEntries]) -> list[FieldEntries]:
+        cells = {column.name: item for column, item in converted.items() if isinstance(item, IdCells)}
+        for name in self._coefficients.leading_zero_columns:
+            if name in cells and cells[name].has_numbers:
+                raise InputError(
+                    f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
+                    "read the column as text"
+                )
+        keys = iter(compute_item_keys(list(cells.values())))
         return [
             FieldEntries(expand_items(item, next(keys)), item.offsets) if isinstance(item, IdCells) else item
-            for item in converted
+            for item in converted.values()
         ]
 
     def compute_margins(self, columns: Sequence[FieldEntries]) -> np.ndarray:
@@ -82,14 +83,3 @@ class IdScorer:
         first, *others = self.convert_columns(values)
         keys = (cross_entries(first, *others) if others else first).keys
         return float(self._coefficients.get_table().find_coefficients(keys, np.array([index]))[0])
-
-
-def convert_column(column: IdColumn, values: Any) -> IdCells | FieldEntries:
-    """Return the entries, or the cells if those are still to be hashed."""
-    if column.edges is not None:
-        return find_buckets(values, column.edges)
-    if column.vector_length:
-        from detnewton.ids.sparse_vectors import convert_vectors
-
-        return convert_vectors(values, column.vector_length)
-    return convert_cells(values)

@@ -90,7 +90,7 @@ def _get_cache_path(target: str, library: str = "dense") -> Path:
     """Return a path that changes with the sources and the target. The code needs no library, whatever compiled it."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
     digest = hashlib.sha256(repr((target, options)).encode())
-    id_modules = [f"ids/{name}" for name in ("signatures", *ID_KERNELS)] if library == "ids" else []
+    id_modules = [f"ids/{name}" for name in ("signatures", "../../ids/keys", *ID_KERNELS)] if library == "ids" else []
     for name in (*_SOURCE_MODULES, *id_modules):
         digest.update((Path(__file__).parent / f"{name}.py").read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")

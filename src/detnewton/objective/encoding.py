@@ -110,6 +110,16 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     def list_feature_names(self) -> list[str]:
         return [feature.name for feature in self.list_features()]
 
+    def list_input_names(self) -> list[str]:
+        """Return the columns that are read."""
+        id_names = [column.name for column in list_id_columns(self.id_fields or ())]
+        return list(dict.fromkeys([*(column.name for column in self.columns), *id_names]))
+
+    def list_text_names(self) -> list[str]:
+        """Return the columns that may hold text."""
+        columns = (item for item in list_id_columns(self.id_fields or ()) if item == IdColumn(item.name))
+        return list(dict.fromkeys([*self.list_categorical_names(), *(column.name for column in columns)]))
+
     def list_numeric_names(self) -> list[str]:
         return [column.name for column in self.columns if column.categories is None]
 

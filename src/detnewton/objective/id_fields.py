@@ -21,11 +21,13 @@ def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[l
     columns = {match[0]: IdColumn(match[1], vector_length=int(match[2])) for match in matches}
     stored_names = [columns[name].name if name in columns else name for name in selected_names]
     id_names = match_patterns(stored_names, settings.ids or (), "ids").intersection(selected_names)
-    if id_names and (names := id_names & match_patterns(stored_names, settings.categorical, "categorical")):
-        raise InputError(f"the columns {format_names(sorted(names))} match both ids and categorical; choose one")
     columns |= {name: IdColumn(name) for name in id_names}
     dense_names = [name for name in selected_names if name not in columns]
     buckets = {name: IdColumn(name, edges=()) for name in match_patterns(dense_names, settings.bucket or (), "bucket")}
+    if names := match_patterns(stored_names, settings.categorical, "categorical") & {*id_names, *buckets}:
+        raise InputError(
+            f"the columns {format_names(sorted(names))} match categorical and also ids or bucket; choose one"
+        )
     fields = [IdField(column.name, (column,)) for column in (columns | buckets).values()]
     known = {name: IdColumn(name) for name in dense_names} | {field.name: field.columns[0] for field in fields}
     for pair in dict.fromkeys(

@@ -4,9 +4,11 @@ import math
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.model import Model
+from detnewton.objective.encoding import FeatureKind
 from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.update import Update
 
@@ -43,6 +45,12 @@ def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any
             if feature.column.categories is None and not feature.column.has_indicator
         }
         model = replace(model, fill_values=fill_values)
+    if model.encoding is not None and state.moments is not None:
+        others = (feature for feature in model.encoding.list_features() if feature.kind is FeatureKind.OTHER)
+        shares = {item.column.name: float(state.moments.means[indices_by_name[item.name]]) for item in others}
+        model = replace(
+            model, other_shares={name: round(share, 9) for name, share in shares.items() if share > 1e-9} or UNSET
+        )
     if update.standard_errors is None:
         return model
     errors = list(map(convert_scalar, update.standard_errors.tolist()))

@@ -25,6 +25,7 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSet
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound, CommitDraft
@@ -314,7 +315,7 @@ class RetrainMachine:
             self._late_files.set_splits(counted, np.isnan(counted.training_weights))
         self._late_files.set_table(table)
         if self._parent is None or self._late_files.is_due:
-            names = [column.name for column in encoding.columns] if encoding else self._start.window.feature_names
+            names = encoding.list_selected_names() if encoding else self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
             if names is None or not any(worker.is_usable for worker in workers.values()):
                 # This plan only explains the delay. The next inventory replaces it.
@@ -327,7 +328,7 @@ class RetrainMachine:
                 members.profiles = ProfileRound(supervisor, self.assignment, names, awaited_splits, now)
                 self._broadcast_profile_request(members.profiles)
                 return
-            self._parent = self._create_parent(names)
+            self._parent = self._create_parent(*plan_encoding(names, table.settings))
         checkpoint = self._parent.checkpoint
         if resumed:
             supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
@@ -362,6 +363,8 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
+        if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
+            raise InputError(conflict)
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)

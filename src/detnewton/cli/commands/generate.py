@@ -12,6 +12,8 @@ NUMERIC_OPTIONS = (
     ("--shards", "shard_count", "number of files"),
     ("--rows-per-shard", "rows_per_shard", "mean number of rows in a file"),
     ("--features", "feature_count", "number of feature columns"),
+    ("--id-columns", "id_column_count", "number of id columns, for `train --ids 'id*'`"),
+    ("--id-values", "id_value_count", "number of possible values of the largest id column"),
     ("--click-rate", "click_rate", "share of rows with label 1"),
     ("--sites", "site_count", "number of sites, for the regional layouts"),
     ("--hour", "hour", "snapshots that differ only in this number drift from one to the next"),

@@ -33,9 +33,13 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     target = parser.add_mutually_exclusive_group(required=True)
     target.add_argument("location", nargs="?", metavar="DATA", help="a directory or a single file, as for `train`")
     target.add_argument("--snapshot", help="train candidates of this snapshot on a running cluster")
-    for name, text in (("l2", "each power of 10 from 1e-1 to 1e-8"), ("l1", "0")):
+    for name, text in (
+        ("l2", "each power of 10 from 1e-1 to 1e-8, or with --id-l2 only 1e-6"),
+        ("l1", "0"),
+        ("id_l2", "by the row count"),
+    ):
         parser.add_argument(
-            f"--{name}",
+            f"--{name.replace('_', '-')}",
             dest=f"{name}_values",
             type=_parse_numbers,
             action="extend",
@@ -61,18 +65,21 @@ def _parse_numbers(text: str) -> list[float]:
 
 
 def run_sweep(arguments: argparse.Namespace) -> None:
-    values = arguments.l2_values or sweep.DEFAULT_L2_VALUES, arguments.l1_values or [0.0]
-    _check_arguments(arguments, sweep.order_grid(*values))
+    id_l2_values = arguments.id_l2_values or ()
+    default_l2_values = [TrainingSettings().l2] if id_l2_values else sweep.DEFAULT_L2_VALUES
+    values = arguments.l2_values or default_l2_values, arguments.l1_values or [0.0]
+    _check_arguments(arguments, sweep.order_grid(*values, None, id_l2_values))
     start, results = arguments.initial_model and Model.load(arguments.initial_model), []
     client = None if arguments.snapshot is None else create_client(arguments, arguments.model)
     if client and not start and arguments.warm_start is not False:
         with contextlib.suppress(NotFoundError):
             start = client.get_model()
-    grid = sweep.order_grid(*values, start)
+    grid = sweep.order_grid(*values, start, id_l2_values)
     with _open_cluster(arguments, client) as run_retrain:
         for result in sweep.train_candidates(grid, run_retrain, start):
             results.append(result)
-            print_progress(f"{len(results)}/{len(grid)} {_describe_penalties(result.model)}: {result.reason}")
+            description = _describe_penalties(sweep.summarize_candidate(result))
+            print_progress(f"{len(results)}/{len(grid)} {description}: {result.reason}")
     results.sort(key=lambda result: (result.model.l1, result.model.l2), reverse=True)
     best = sweep.select_best(results)
     if arguments.output:
@@ -83,7 +90,7 @@ def run_sweep(arguments: argparse.Namespace) -> None:
 
 def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties]) -> None:
     for penalties in grid:
-        build_settings(argparse.Namespace(**vars(arguments), **penalties._asdict()), TrainingSettings)
+        build_settings(argparse.Namespace(**vars(arguments), **penalties.get_fields()), TrainingSettings)
     if arguments.holdout_fraction == 0:
         raise InputError("--holdout-fraction must be positive: the candidates are compared on held-out rows")
     if arguments.snapshot is None and (arguments.state_directory or arguments.url or arguments.model != DEFAULT_MODEL):
@@ -123,8 +130,10 @@ def _run_on_cluster(client: Client, snapshot: str, /, **fields: object) -> Train
     return fetch_result(client, status)
 
 
-def _describe_penalties(item: Model | sweep.Candidate) -> str:
-    return f"--l2 {item.l2:g}" + f" --l1 {item.l1:g}" * (item.l1 > 0)
+def _describe_penalties(item: sweep.Candidate) -> str:
+    return (
+        f"--l2 {item.l2:g}" + f" --l1 {item.l1:g}" * (item.l1 > 0) + (f" --id-l2 {item.id_l2:g}" if item.id_l2 else "")
+    )
 
 
 def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace) -> str:
@@ -135,6 +144,10 @@ def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace) -
         [f"{c.l2:g}", f"{c.l1:g}", *format_metrics(c.held_out), c.nonzero_count, c.round_count, c.version]
         for c in report.candidates
     ]
+    if best.id_l2:
+        header.insert(2, "id_l2")
+        for row, candidate in zip(rows, report.candidates, strict=True):
+            row.insert(2, f"{candidate.id_l2:g}")
     lines = [
         format_table(header, [row[: len(header)] for row in rows]),
         f"best log-loss on {best.held_out.row_count} held-out rows: {_describe_penalties(best)}",

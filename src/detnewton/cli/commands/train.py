@@ -16,7 +16,7 @@ from detnewton.cli.options import (
     check_output_path,
 )
 from detnewton.cli.output import print_progress, print_result
-from detnewton.cli.progress import ProgressPrinter, describe_model
+from detnewton.cli.progress import ProgressPrinter, describe_model, print_omitted_values
 from detnewton.cluster.topology import REPLICA_COUNTS
 from detnewton.cluster.training import open_trainer
 from detnewton.errors import DetnewtonError
@@ -63,6 +63,7 @@ def run_training(arguments: argparse.Namespace) -> None:
     fields, text = msgspec.to_builtins(model), f"wrote {arguments.output}, {describe_model(model)}"
     if (snapshot_count := 1 + len(model.older_snapshots)) < model.window:
         print_progress(f"only {snapshot_count} snapshots were used for --window {model.window}")
+    print_omitted_values(model)
     for violation in result.violations:
         print_progress(f"warning: the model includes {model.snapshot}, which a cluster would reject: {violation}")
     if arguments.holdout_fraction and model.converged:

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.synthetic.ids import build_id_array
 from detnewton.data.synthetic.rows import SyntheticRows, generate_blocks
 from detnewton.data.synthetic.spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
 from detnewton.errors import InputError
@@ -18,7 +19,6 @@ from detnewton.files import replace_atomically
 
 # Dictionaries for continuous columns would make writing over 10 times slower (journal/synthetic-data.md).
 _PARQUET_OPTIONS = {
-    "use_dictionary": False,
     "write_statistics": False,
     "write_batch_size": 65_536,
     "write_page_checksum": True,
@@ -35,8 +35,11 @@ def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
         columns[WEIGHT_COLUMN] = rows.weights
     if spec.has_offsets:
         columns[OFFSET_COLUMN] = rows.offsets
+    id_arrays = [build_id_array(index, ids) for index, ids in enumerate(rows.ids)]
     with _WRAPPING_LOCK:
-        return pa.Table.from_arrays(list(map(convert_to_arrow, columns.values())), names=list(columns))
+        return pa.Table.from_arrays(
+            [*map(convert_to_arrow, columns.values()), *id_arrays], names=[*columns, *spec.get_id_names()]
+        )
 
 
 def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
@@ -54,7 +57,9 @@ def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -
         ThreadPoolExecutor(1) as executor,
         # Append mode avoids a truncation, after which ext4 would flush the file when it is closed.
         pa.BufferedOutputStream(pa.OSFile(str(temporary_path), "ab"), _WRITE_BUFFER_BYTES) as stream,
-        pq.ParquetWriter(stream, table.schema, **_PARQUET_OPTIONS) as writer,
+        pq.ParquetWriter(
+            stream, table.schema, use_dictionary=spec.get_id_names() or False, **_PARQUET_OPTIONS
+        ) as writer,
     ):
         while table is not None:
             next_table = executor.submit(next, tables, None)

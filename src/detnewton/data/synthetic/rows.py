@@ -15,6 +15,7 @@ from detnewton.data.synthetic.features import (
     create_random_generator,
     generate_columns,
 )
+from detnewton.data.synthetic.ids import generate_ids
 from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 
 MARGIN_DEVIATION = 1.2
@@ -38,10 +39,15 @@ class SyntheticRows:
     """All 1 unless the spec has weights."""
     offsets: np.ndarray
     """All 0 unless the spec has offsets."""
+    ids: tuple[np.ndarray, ...] = ()
+    """A uint32 array for each id column."""
 
     def select_rows(self, row_indices: np.ndarray) -> "SyntheticRows":
         features = self.features.T.take(row_indices, axis=1).T
-        return SyntheticRows(features, self.labels[row_indices], self.weights[row_indices], self.offsets[row_indices])
+        labels, weights, offsets, *ids = (
+            values[row_indices] for values in (self.labels, self.weights, self.offsets, *self.ids)
+        )
+        return SyntheticRows(features, labels, weights, offsets, tuple(ids))
 
 
 @lru_cache(maxsize=8)
@@ -93,6 +99,10 @@ def compute_true_model(spec: SyntheticSpec) -> tuple[np.ndarray, float]:
     margins = products * scale + np.array([[profile.margin_shift] for profile in profiles])
     if spec.has_offsets:
         margins += generator.normal(0, _OFFSET_DEVIATION, margins.shape)
+    if spec.id_column_count:
+        margins += [
+            generate_ids(generator, spec, index, margins.shape[1])[1] for index in _choose_calibration_shards(spec)
+        ]
     coefficients = (direction * scale).astype(np.float32)
     coefficients.flags.writeable = False
     return coefficients, _solve_intercept(margins, spec.click_rate)
@@ -107,8 +117,11 @@ def _generate_block(spec: SyntheticSpec, shard_index: int, block_index: int, row
     thresholds = generator.logistic(size=row_count)
     offsets = generator.normal(0, _OFFSET_DEVIATION, row_count) if spec.has_offsets else np.zeros(row_count)
     weights = generator.gamma(2, 0.5, row_count) if spec.has_weights else np.ones(row_count)
-    labels = products + offsets + (intercept + profile.margin_shift) > thresholds
-    return SyntheticRows(columns.T, labels.astype(np.int8), weights.astype(np.float32), offsets.astype(np.float32))
+    ids, id_margins = generate_ids(generator, spec, shard_index, row_count)
+    labels = products + id_margins + offsets + (intercept + profile.margin_shift) > thresholds
+    return SyntheticRows(
+        columns.T, labels.astype(np.int8), weights.astype(np.float32), offsets.astype(np.float32), tuple(ids)
+    )
 
 
 def _filter_by_label(blocks: Iterable[SyntheticRows], label: int, row_count: int) -> Iterator[SyntheticRows]:
@@ -152,6 +165,7 @@ def concatenate_rows(parts: Iterable[SyntheticRows]) -> SyntheticRows:
         np.concatenate([block.labels for block in blocks]),
         np.concatenate([block.weights for block in blocks]),
         np.concatenate([block.offsets for block in blocks]),
+        tuple(map(np.concatenate, zip(*(block.ids for block in blocks), strict=True))),
     )
 
 

@@ -46,12 +46,18 @@ class SyntheticSpec:
     seed: int = 0
     has_weights: bool = False
     has_offsets: bool = False
+    id_column_count: int = 0
+    id_value_count: int = 4_000_000
+    """Of the largest id column. 26 columns then have 15 million values in all."""
 
     def __post_init__(self) -> None:
         minima = {"shard_count": 1, "rows_per_shard": 1, "feature_count": 1, "site_count": 1, "hour": 0, "seed": 0}
+        minima |= {"id_column_count": 0, "id_value_count": 2}
         for name, minimum in minima.items():
             if getattr(self, name) < minimum:
                 raise InputError(f"{name} must be at least {minimum}, got {getattr(self, name)}")
+        if self.id_value_count > 2**30:
+            raise InputError(f"id_value_count must be at most {2**30}, got {self.id_value_count}")
         if not 1e-4 <= self.click_rate <= 0.9:
             raise InputError(f"click_rate must be between 0.0001 and 0.9, got {self.click_rate}")
         if self.layout not in list(Layout):
@@ -65,6 +71,9 @@ class SyntheticSpec:
 
     def get_feature_names(self) -> list[str]:
         return [f"x{index:03d}" for index in range(self.feature_count)]
+
+    def get_id_names(self) -> list[str]:
+        return [f"id{index:02d}" for index in range(self.id_column_count)]
 
     def get_shard_name(self, shard_index: int) -> str:
         return f"shard-{shard_index:04d}"

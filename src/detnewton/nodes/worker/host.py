@@ -23,6 +23,7 @@ from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerifi
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
@@ -89,7 +90,8 @@ class SplitHost:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_own_source, splits), -len(splits)))
-        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
+        names, encoding = plan_encoding(names, settings)
+        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names)), encoding))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 

@@ -6,9 +6,6 @@ import numpy as np
 
 from detnewton.numerics.ids.dictionary import IdDictionary
 
-MAX_ID_VALUE = 1e15
-"""The largest magnitude in `IdBlock.values`. Its square must fit in float32."""
-
 
 @dataclass(frozen=True, eq=False)
 class IdBlock:
