@@ -1,17 +1,20 @@
 """Retrying a request across replicas."""
 
+import contextlib
 import http.client
+import math
+import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from http import HTTPStatus
 from urllib.parse import urlencode
 
 import msgspec
 
-from detnewton.api import Health
+from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, MAX_WAIT_SECONDS, Health
 from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -20,6 +23,12 @@ WRITE_TIMEOUT_SECONDS = 120.0
 """Submitting a retrain may read the footer of every file of the snapshot."""
 WRITE_COPY_COUNT = 3
 """An unanswered write is sent this often, at equal intervals within the client's timeout."""
+SHORT_POLL_SECONDS = 1.0
+LONG_POLL_SECONDS = (MAX_WAIT_SECONDS / 3, MAX_WAIT_SECONDS)
+"""A range, because a publication starts the polls of all clients together."""
+_RANDOM = random.SystemRandom()
+"""Processes that call `random.seed` with one value must not choose the same replica."""
+HEDGE_DELAY_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.25
 FIRST_BACKOFF_SECONDS = 0.005
 BACKOFF_GROWTH = 1.2
@@ -36,6 +45,24 @@ ERROR_TYPES: Mapping[int, type[DetnewtonError]] = {
 }
 
 
+class _EndpointOrder:
+    """The order in which requests try the replicas. The list is replaced, never changed, so threads can share it."""
+
+    def __init__(self, endpoints: list[Endpoint]) -> None:
+        self._endpoints = endpoints
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return self._endpoints
+
+    def prefer_endpoint(self, endpoint: Endpoint) -> None:
+        endpoints = self._endpoints
+        index = endpoints.index(endpoint)
+        self._endpoints = endpoints[index:] + endpoints[:index]
+
+    def demote_endpoint(self, endpoint: Endpoint) -> None:
+        self._endpoints = sorted(self._endpoints, key=lambda other: other is endpoint)
+
+
 class ReplicaPool:
     """Sends each request to the replica that last answered, and on failure to the others in turn."""
 
@@ -43,7 +70,10 @@ class ReplicaPool:
         self._endpoints = endpoints
         self._timeout_seconds = timeout_seconds
         self._request_timeout_seconds = request_timeout_seconds
-        self._preferred_index = 0
+        self._request_order = _EndpointOrder(endpoints)
+        self._poll_order = _EndpointOrder(_RANDOM.sample(endpoints, len(endpoints)))
+        self._heartbeat_seconds: dict[Endpoint, float] = {}
+        self._avoided_epoch: str | None = None
         self._has_had_response = False
 
     def read(
@@ -65,7 +95,80 @@ class ReplicaPool:
             target = f"{path}?{urlencode(parameters)}" if parameters else path
             return self._send_request(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
 
-        return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
+        return self._fail_over(self._request_order, send_read, is_stale, wait_seconds + self._timeout_seconds)
+
+    def iterate_responses(self, path: str, query: Mapping[str, object]) -> Iterator[HttpResponse]:
+        """GET `path` once from each replica, and yield the responses as they arrive.
+
+        The others are asked together, as soon as the first is slow or the caller wants a second response.
+        """
+        first, *others = self._request_order.list_endpoints()
+        failures: list[OSError | http.client.HTTPException] = []
+
+        def start_read(endpoint: Endpoint) -> Future[HttpResponse]:
+            return self._start_request(
+                endpoint, "GET", f"{path}?{urlencode(query)}", None, self._request_timeout_seconds
+            )
+
+        requests = {start_read(first): first}
+        while requests:
+            for request in wait(requests, HEDGE_DELAY_SECONDS if others else None, FIRST_COMPLETED).done:
+                endpoint = requests.pop(request)
+                try:
+                    response = request.result()
+                except (OSError, http.client.HTTPException) as error:
+                    failures.append(error)
+                    continue
+                self._has_had_response = True
+                if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                    self._request_order.prefer_endpoint(endpoint)
+                    yield _check_status(response)
+            requests |= {start_read(endpoint): endpoint for endpoint in others}
+            others = []
+        if sum(map(_is_untrusted, failures)) == len(self._endpoints):
+            raise _build_certificate_error(map(str, failures))
+
+    def poll(self, path: str, query: Mapping[str, object], max_wait_seconds: float) -> HttpResponse:
+        """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
+
+        Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
+        """
+        start_time = time.monotonic()
+        max_wait_seconds = min(max_wait_seconds, _RANDOM.uniform(*LONG_POLL_SECONDS))
+
+        def send_poll(endpoint: Endpoint, heartbeat_seconds: float | None = None) -> HttpResponse:
+            wait_seconds = max(0.0, start_time + max_wait_seconds - time.monotonic())
+            if heartbeat_seconds is None:
+                wait_seconds = min(wait_seconds, SHORT_POLL_SECONDS)
+            response = endpoint.send_request(
+                "GET",
+                f"{path}?{urlencode({**query, 'wait': f'{wait_seconds:.3f}'})}",
+                None,
+                connect_seconds=self._request_timeout_seconds,
+                response_seconds=self._request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
+                headers={"Connection": HEARTBEAT_OPTION},
+            )
+            if interval := response.headers[HEARTBEAT_HEADER]:
+                self._heartbeat_seconds[endpoint] = float(interval)
+            return response
+
+        order, response = self._poll_order, None
+        endpoint = order.list_endpoints()[0]
+        if heartbeat_seconds := self._heartbeat_seconds.get(endpoint):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                response = send_poll(endpoint, heartbeat_seconds)
+            if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                response = None
+                self._heartbeat_seconds.pop(endpoint, None)
+                order.demote_endpoint(endpoint)
+        if response is None:
+            timeout_seconds = min(max_wait_seconds, SHORT_POLL_SECONDS) + self._timeout_seconds
+            response = self._fail_over(order, send_poll, lambda response: False, timeout_seconds)
+        # Once for each epoch, because the leader may be the only replica that this client can reach.
+        if (epoch := response.headers[EPOCH_HEADER]) not in (None, self._avoided_epoch):
+            self._avoided_epoch = epoch
+            order.demote_endpoint(order.list_endpoints()[0])
+        return _check_status(response)
 
     def write(
         self, method: str, path: str, body: object = None, query: Mapping[str, object] | None = None
@@ -85,7 +188,7 @@ class ReplicaPool:
             target = f"{path}?{urlencode(parameters)}" if parameters else path
             return self._send_monitored_request(endpoint, method, target, encoded_body)
 
-        return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
+        return self._fail_over(self._request_order, send_write, lambda response: False, self._timeout_seconds)
 
     def _send_monitored_request(self, endpoint: Endpoint, method: str, target: str, body: bytes | None) -> HttpResponse:
         """Wait up to `WRITE_TIMEOUT_SECONDS`, but only while the replica answers probes: it may be paused meanwhile.
@@ -96,19 +199,26 @@ class ReplicaPool:
         start_time = time.monotonic()
         interval_seconds = max(self._timeout_seconds / WRITE_COPY_COUNT, self._request_timeout_seconds)
 
-        def send_request(response: Future[HttpResponse]) -> None:
-            try:
-                response.set_result(self._send_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
-            except Exception as error:
-                response.set_exception(error)
-
         while True:
             if len(responses) < min(WRITE_COPY_COUNT, 1 + (time.monotonic() - start_time) // interval_seconds):
-                responses.append(Future())
-                threading.Thread(target=send_request, args=[responses[-1]], daemon=True).start()
+                responses.append(self._start_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
             if wait(responses, PROBE_INTERVAL_SECONDS, FIRST_COMPLETED).done:
                 return next(filter(Future.done, responses)).result()
             self._send_request(endpoint, "GET", "/healthz", None, self._request_timeout_seconds)
+
+    def _start_request(
+        self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
+    ) -> Future[HttpResponse]:
+        response: Future[HttpResponse] = Future()
+
+        def send_request() -> None:
+            try:
+                response.set_result(self._send_request(endpoint, method, target, body, response_seconds))
+            except Exception as error:
+                response.set_exception(error)
+
+        threading.Thread(target=send_request, daemon=True).start()
+        return response
 
     def _send_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
@@ -118,23 +228,23 @@ class ReplicaPool:
         )
 
     def _fail_over(
-        self, send: Callable[[Endpoint], HttpResponse], is_stale: Callable[[HttpResponse], bool], timeout_seconds: float
+        self,
+        order: _EndpointOrder,
+        send: Callable[[Endpoint], HttpResponse],
+        is_stale: Callable[[HttpResponse], bool],
+        timeout_seconds: float,
     ) -> HttpResponse:
         """Try every replica at least once, and repeat until `timeout_seconds` have passed."""
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds, is_any_trusted = FIRST_BACKOFF_SECONDS, False
         while True:
             failures, untrusted_count = [], 0
-            first_index = self._preferred_index
-            for offset in range(len(self._endpoints)):
-                index = (first_index + offset) % len(self._endpoints)
-                endpoint = self._endpoints[index]
+            for endpoint in order.list_endpoints():
                 try:
                     response = send(endpoint)
                 except (OSError, http.client.HTTPException) as error:
                     failures.append(f"{endpoint.url}: {error}")
-                    if isinstance(error, ssl.SSLCertVerificationError):
-                        untrusted_count += error.verify_code not in _VALIDITY_PERIOD_CODES
+                    untrusted_count += _is_untrusted(error)
                     continue
                 is_any_trusted = self._has_had_response = True
                 if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
@@ -142,13 +252,13 @@ class ReplicaPool:
                 elif is_stale(response):
                     failures.append(f"{endpoint.url}: its version is below one that this client has seen")
                 else:
-                    self._preferred_index = index
+                    order.prefer_endpoint(endpoint)
                     return _check_status(response)
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (
                 untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)
             ):
-                raise CertificateError(f"no replica's certificate is trusted; check ca_file ({'; '.join(failures)})")
+                raise _build_certificate_error(failures)
             if is_late:
                 raise UnavailableError(f"no replica answered within {timeout_seconds:g} s ({'; '.join(failures)})")
             time.sleep(backoff_seconds)
@@ -161,6 +271,14 @@ class ReplicaPool:
         """
         is_majority = 2 * untrusted_count > len(self._endpoints)
         return is_majority and is_late if self._has_had_response else is_majority or is_late
+
+
+def _is_untrusted(error: Exception) -> bool:
+    return isinstance(error, ssl.SSLCertVerificationError) and error.verify_code not in _VALIDITY_PERIOD_CODES
+
+
+def _build_certificate_error(failures: Iterable[str]) -> CertificateError:
+    return CertificateError(f"no replica's certificate is trusted; check ca_file ({'; '.join(failures)})")
 
 
 def _convert_array(value: object) -> object:
