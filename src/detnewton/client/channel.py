@@ -10,6 +10,7 @@ from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 
 from detnewton.api import UNCONFIRMED_HEADER
+from detnewton.client.coefficients import download_coefficients
 from detnewton.client.endpoint import HttpResponse
 from detnewton.client.errors import NotFoundError, UnavailableError
 from detnewton.client.failover import ReplicaPool
@@ -83,7 +84,10 @@ class ChannelReader:
                         "the model was deleted, or cache_directory is another deployment's. Delete that directory"
                     )
                 return None
-            model = self._record_response(response)
+            try:
+                model = self._record_response(response)
+            except UnavailableError:  # No replica has sent its coefficient file.
+                break
             if UNCONFIRMED_HEADER not in response.headers:
                 self.is_confirmed = True
                 return model
@@ -115,7 +119,13 @@ class ChannelReader:
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 
     def _record_response(self, response: HttpResponse) -> Model:
-        return self._record_model(response.decode(Model), _compute_age_seconds(response))
+        model, response_time = response.decode(Model), time.monotonic()
+        try:
+            if model.version > self.get_seen_version():
+                download_coefficients(self._pool, model)
+        except NotFoundError as error:
+            raise UnavailableError(f"version {model.version} was replaced during the read: {error}") from error
+        return self._record_model(model, _compute_age_seconds(response) + time.monotonic() - response_time)
 
     def _record_model(self, model: Model, age_seconds: float) -> Model:
         """A model is in the cache before any call returns it, so that a restart does not go back in version."""

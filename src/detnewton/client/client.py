@@ -12,6 +12,7 @@ from urllib.parse import quote
 
 from detnewton import api
 from detnewton.client.channel import ChannelReader
+from detnewton.client.coefficients import download_coefficients
 from detnewton.client.endpoint import Endpoint
 from detnewton.client.errors import CertificateError, UnavailableError
 from detnewton.client.failover import SHORT_POLL_SECONDS, ReplicaPool
@@ -70,7 +71,8 @@ class Client:
         """Return the model in service, the newest round's model or one version; `NotFoundError` if there is none."""
         if isinstance(version, str):
             return self._get_channel(version).read_model()
-        return self._pool.read(f"/v1/models/{version:d}", self._model_field).decode(Model)
+        model = self._pool.read(f"/v1/models/{version:d}", self._model_field).decode(Model)
+        return download_coefficients(self._pool, model)
 
     def wait_for_model(
         self, after: int = 0, *, channel: ChannelName = "published", timeout_seconds: float = math.inf

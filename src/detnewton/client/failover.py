@@ -170,6 +170,15 @@ class ReplicaPool:
             order.demote_endpoint(order.list_endpoints()[0])
         return _check_status(response)
 
+    def download(self, path: str, check_response: Callable[[HttpResponse], None]) -> HttpResponse:
+        """GET a large file from the replica of the polls. An `OSError` from `check_response` moves on to the next."""
+
+        def send_download(endpoint: Endpoint) -> HttpResponse:
+            check_response(response := self._send_request(endpoint, "GET", path, None, self._request_timeout_seconds))
+            return response
+
+        return self._fail_over(self._poll_order, send_download, lambda response: False, self._timeout_seconds)
+
     def write(
         self, method: str, path: str, body: object = None, query: Mapping[str, object] | None = None
     ) -> HttpResponse:

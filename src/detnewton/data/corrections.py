@@ -4,17 +4,23 @@ import copy
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import reduce
 
 import numpy as np
 
 from detnewton.data import cells
 from detnewton.data.chunks import Segment
-from detnewton.data.columns import check_columns
+from detnewton.data.columns import check_columns, check_id_columns
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.data.id_columns import read_id_parts
+from detnewton.ids.cells import IdCells, compute_item_keys
+from detnewton.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
+from detnewton.ids.table import IdTable
+from detnewton.numerics.ids.hashing import COMPILED_HASHER
 from detnewton.errors import InputError
-from detnewton.objective.corrections import ColumnTerm, Correction
+from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
 from detnewton.objective.encoder import CategoryEncoder
 
 
@@ -22,7 +28,10 @@ def select_readable_corrections(table: TableFile, corrections: Sequence[Correcti
     selected = []
     for correction in corrections:
         with suppress(InputError):
-            check_columns(table, [correction.column_name], parses_text=True)
+            if correction.id_term:
+                check_id_columns(table, correction.id_term.field.columns)
+            else:
+                check_columns(table, correction.column_names, parses_text=True)
             selected.append(correction)
     return tuple(selected)
 
@@ -37,9 +46,23 @@ def compute_corrections(segment: Segment) -> np.ndarray:
     for correction in segment.corrections:
         with suppress(InputError), translate_read_errors(segment.context):
             margins = sum(_compute_margins(span, term) for term in correction.terms) - correction.mean
+            margins += _compute_id_margins(span, correction.id_term) if correction.id_term else 0.0
             total += np.nan_to_num(margins, posinf=0.0, neginf=0.0)
     span.retain_rows(range(0))
     return np.asarray(np.nan_to_num(total.astype(np.float32)))
+
+
+def _compute_id_margins(span: RowSpan, term: IdTerm) -> np.ndarray:
+    def hash_part(part: IdCells | FieldEntries) -> FieldEntries:
+        if isinstance(part, FieldEntries):
+            return part
+        return FieldEntries(expand_items(part, *compute_item_keys([part], COMPILED_HASHER)), part.offsets)
+
+    columns = (join_entries(list(map(hash_part, read_id_parts(span, column)))) for column in term.field.columns)
+    entries = reduce(cross_entries, columns)
+    values = IdTable(term.content, [term.id_count]).find_coefficients(entries.keys, np.zeros(1, int))
+    products = values.astype(np.float64) * (1.0 if entries.values is None else entries.values)
+    return np.bincount(entries.find_row_indices(), products, span.row_count)
 
 
 def _compute_margins(span: RowSpan, term: ColumnTerm) -> np.ndarray:

@@ -334,7 +334,8 @@ class SplitReader:
                 name = entry.path if table.path == file.path else ""
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())
                 corrections = _select_corrections(schema, self.source.corrections)
-                names = [*get_role_columns(self._settings), *plan.input_names, *(c.column_name for c in corrections)]
+                names = [*get_role_columns(self._settings), *plan.input_names]
+                names += [name for correction in corrections for name in correction.column_names]
                 spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
                     spans = iter(listed_spans := list(spans))

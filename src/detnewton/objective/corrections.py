@@ -1,8 +1,11 @@
 """The part of the margin of the model in service that a retrain's own features cannot express."""
 
-import msgspec
+from collections.abc import Iterable, Mapping
 
-from detnewton.objective.encoding import InputColumn
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.objective.encoding import IdField, InputColumn
 
 
 class ColumnTerm(msgspec.Struct, frozen=True, array_like=True):
@@ -14,13 +17,37 @@ class ColumnTerm(msgspec.Struct, frozen=True, array_like=True):
     matches_values: bool = False
 
 
+class IdTerm(msgspec.Struct, frozen=True, array_like=True):
+    """What one id field adds to a margin."""
+
+    field: IdField
+    id_count: int
+    digest: str
+    """Of a coefficient file with only this field. It is one of `RoundRequest.vectors`."""
+    content: bytes = b""
+    """That file. Only a worker sets it."""
+
+
 class Correction(msgspec.Struct, frozen=True, array_like=True):
     """The sum of `terms`, which read the same column, less `mean`. It is 0 in rows where that column is unreadable."""
 
     terms: tuple[ColumnTerm, ...]
     mean: float = 0.0
     """Of the term on the training rows. The intercept of `RoundTask.current_point` includes it."""
+    id_term: IdTerm | None = None
+    """If set, `terms` is empty."""
 
     @property
-    def column_name(self) -> str:
-        return self.terms[0].column.name
+    def column_names(self) -> list[str]:
+        return [column.name for column in (self.id_term.field.columns if self.id_term else [self.terms[0].column])]
+
+
+def list_id_digests(corrections: Iterable[Correction]) -> list[str]:
+    return [item.id_term.digest for item in corrections if item.id_term]
+
+
+def attach_id_files(corrections: Iterable[Correction], files: Mapping[str, bytes]) -> tuple[Correction, ...]:
+    return tuple(
+        replace(item, id_term=replace(item.id_term, content=files[item.id_term.digest])) if item.id_term else item
+        for item in corrections
+    )

@@ -54,11 +54,12 @@ class CommitDraft:
     """Those that no earlier round has stored."""
 
     def encode_record(self, stores_vectors: bool = True) -> Commit:
-        record, vectors, vector_digests = self.record, dict[str, bytes](), set[str]()
-        if self.id_sums and stores_vectors:
+        record, vectors, vector_digests = self.record, dict(self.vectors), self.parent.list_vector_digests()
+        if not stores_vectors:
+            vectors, vector_digests = {}, []
+        elif self.id_sums:
             sums_digest = compute_digest(sums_blob := encode_value(self.id_sums))
-            record, vectors = replace(record, id_sums_digest=sums_digest), {sums_digest: sums_blob, **self.vectors}
-            vector_digests = {*vectors, *self.parent.list_vector_digests()}
+            record, vectors[sums_digest] = replace(record, id_sums_digest=sums_digest), sums_blob
         blob = encode_value(record)
         blobs = {(digest := compute_digest(blob)): blob, **self.blobs}
         references = filter(None, (self.parent.optimizer.reference_digest, self.reference_digest))
@@ -75,7 +76,7 @@ class CommitDraft:
             baseline=self.baseline.encode_blob() if self.baseline else None,
             is_checkpoint=bool(record.id_step) and record.outcome is None,
             coefficient_digest=record.model.ids.sha256 if record.model.ids else None,
-            vector_digests=tuple(sorted(vector_digests)),
+            vector_digests=tuple(sorted({*vectors, *vector_digests})),
         )
 
 
@@ -101,7 +102,7 @@ class ClosedRound:
         parent, collector = self.round.parent, self.round.collector
         id_sums = collector.add_up_id_sums()
         try:
-            update, ids, id_step, vectors = self.round.optimizer.apply_round(
+            update, ids, id_step, added_vectors = self.round.optimizer.apply_round(
                 self.inputs, id_sums, collector.thread_count
             )
         except MissingClassError as error:
@@ -122,6 +123,8 @@ class ClosedRound:
             split_errors=self.split_errors,
             worker_count=self.worker_count,
         )
+        available_vectors = {**parent.vectors, **added_vectors}
+        vectors = {digest: available_vectors[digest] for digest in checkpoint.list_vector_digests()}
         if published is None:
             model = self._build_model(update, version)
             checkpoint, outcome = self._decide_outcome(update, checkpoint)

@@ -408,7 +408,7 @@ class RetrainMachine:
         )
         is_compared = served.model is not None and (settings.gate or settings.holdout_fraction > 0)
         checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if is_compared else None)
-        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors(vectors)
+        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors({**vectors, **served.id_files})
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""

@@ -33,7 +33,7 @@ class RoundResult(NamedTuple):
     ids: IdState | UnsetType = UNSET
     id_step: IdStepRecord | UnsetType = UNSET
     vectors: Mapping[str, bytes] = {}
-    """Those that `ids` names."""
+    """Those that `ids` names, and its parent does not."""
 
 
 class RoundOptimizer(Protocol):
@@ -88,9 +88,7 @@ class IdOptimizer:
     def apply_round(self, inputs: RoundInputs, id_sums: IdSums | None, thread_count: int) -> RoundResult:
         assert id_sums is not None
         update = apply_id_round(self.ids, self._vectors, inputs, id_sums, thread_count)
-        vectors = {**self._vectors, **update.vectors}
-        vectors = {digest: vectors[digest] for digest in update.state.list_vector_digests()}
-        return RoundResult(update.dense, update.state, update.step, vectors)
+        return RoundResult(update.dense, update.state, update.step, update.vectors)
 
 
 def add_id_coefficients(model: Model, ids: IdState, vectors: Vectors) -> Model:

@@ -19,7 +19,7 @@ from detnewton.id_optimizer.state import IdState
 from detnewton.id_optimizer.update import IdStepRecord
 from detnewton.id_optimizer.vectors import Vectors
 from detnewton.model import Model
-from detnewton.objective.corrections import Correction
+from detnewton.objective.corrections import Correction, list_id_digests
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import RoundInputs
@@ -70,7 +70,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Of an id model. `optimizer` is then its dense part."""
 
     def list_vector_digests(self) -> list[str]:
-        return self.ids.list_vector_digests() if self.ids else []
+        return list_id_digests(self.corrections) + (self.ids.list_vector_digests() if self.ids else [])
 
     def decode_table(self, read_blob: Callable[[str], bytes]) -> SplitTable:
         settings, blobs = self.optimizer.settings, list(map(read_blob, self.table_digests)) or [self.split_table]

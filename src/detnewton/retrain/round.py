@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
+from detnewton.objective.corrections import list_id_digests
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.messages import Columns
@@ -38,6 +39,8 @@ class Round:
         self._set_included(is_included)
         self.optimizer, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
         self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
+        id_files = {digest: parent.vectors[digest] for digest in list_id_digests(columns.corrections)}
+        request = replace(request, vectors=request.vectors | id_files)
         new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
         transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding, self.draft.corrections)

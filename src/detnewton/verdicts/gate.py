@@ -17,6 +17,12 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
     if comparison is None:
         message = "the model cannot be compared with the one in service: no scored rows of both labels"
         return FailedCheck(measure=measure, value=0.0, baseline=0.0, message=message)
+    if comparison.input_change.lacks_coefficients:
+        message = (
+            "the model cannot be compared with the one in service, whose coefficient file is lost; "
+            "check the model and run `detnewton model override`"
+        )
+        return FailedCheck(measure=measure, value=0.0, baseline=0.0, message=message)
     change, current_loss = comparison.estimate_change(), comparison.window.current or 0.0
     if change.is_verified and change.expected <= max_increase:
         return None

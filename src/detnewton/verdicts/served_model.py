@@ -1,7 +1,7 @@
 """Divides the model in service into coefficients of a retrain's features, and corrections from the files' columns."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -9,7 +9,9 @@ import msgspec
 
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
-from detnewton.objective.corrections import ColumnTerm, Correction
+from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
+from detnewton.ids.table import encode_table
+from detnewton.formats.codec import compute_digest
 from detnewton.objective.encoding import Encoding, InputColumn, group_feature_names
 from detnewton.scoring import fold_column_name
 from detnewton.terms import CategoryTerm, NumericTerm, Term, match_coefficients
@@ -25,17 +27,21 @@ class InputChange(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """They have left the files, so their training means replace them."""
     has_unknown_mean: bool = False
     """One of `absent_columns` has no stored mean."""
+    lacks_coefficients: bool = False
+    """No replica has the coefficient file of the model in service."""
     adds_offset: bool = False
     parameter_share: float = 0.0
     """The share of the features of the model in service that the retrain lacks."""
 
 
 class ServedModel(NamedTuple):
-    """Its margin is that of `model` on the retrain's features, plus the retrain's offset, plus `corrections`."""
+    """Its margin is that of `model`, of the retrain's offset, of the id fields that both have, and `corrections`."""
 
     model: Model | None = None
     corrections: tuple[Correction, ...] = ()
     change: InputChange = InputChange()
+    id_files: Mapping[str, bytes] = {}
+    """Those that `corrections` name, by digest."""
 
 
 def build_served_model(
@@ -69,20 +75,35 @@ def build_served_model(
             corrections.append(Correction((_convert_term(term),), mean))
         else:
             absent.append(term.name)
+    intercept = math.fsum([model.intercept, *(means.get(name, 0.0) for name in omitted + absent)])
+    has_unknown_mean, id_files = not means.keys() >= set(absent), {}
+    file_names.update(fold_column_name(column.name) for column in list_id_columns(encoding.id_fields or ()))
+    for field, arrays in zip(model.id_fields, model.get_id_arrays().values(), strict=False):
+        names = {column.name for column in field.columns}
+        if field in (encoding.id_fields or ()):
+            continue
+        is_in_files = unselected_names is None or file_names.issuperset(map(fold_column_name, names))
+        if is_in_files and names.isdisjoint(spec.implied_columns):
+            digest = compute_digest(content := encode_table([arrays]))
+            id_files[digest] = content
+            omitted.append(field.name)
+            corrections.append(Correction((), id_term=IdTerm(field, len(arrays[0]), digest)))
+        else:
+            absent.append(field.name)
     if offset is not None and offset != model.offset_column:
         corrections.append(Correction((_convert_term(NumericTerm(offset, -1.0, 0.0)),)))
-    intercept = math.fsum([model.intercept, *(means.get(name, 0.0) for name in omitted + absent)])
     projected = msgspec.structs.replace(
         template, coefficients=match_coefficients(matched, encoding), intercept=intercept
     )
     change = InputChange(
         omitted_columns=sorted(set(omitted) - {offset}),
         absent_columns=sorted(absent),
-        has_unknown_mean=not means.keys() >= set(absent),
+        has_unknown_mean=has_unknown_mean,
+        lacks_coefficients=bool(model.id_fields and not model.ids),
         adds_offset=offset not in (None, model.offset_column),
         parameter_share=len(set(model.feature_names).difference(feature_names)) / (len(model.feature_names) + 1),
     )
-    return ServedModel(projected, tuple(corrections), change)
+    return ServedModel(projected, tuple(corrections), change, id_files)
 
 
 def _change_features(model: Model, feature_names: list[str], encoding: Encoding | None) -> Model:

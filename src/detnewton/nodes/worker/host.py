@@ -105,9 +105,10 @@ class SplitHost:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        corrections = attach_id_files(columns.corrections, request.vectors)
         for index, split in splits.items():
             try:
-                sources[index] = self._build_source(split)._replace(corrections=columns.corrections)
+                sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
