@@ -376,6 +376,8 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
+        if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
+            raise InputError(conflict)
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
