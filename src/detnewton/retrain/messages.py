@@ -13,6 +13,7 @@ import numpy as np
 from detnewton.formats.registrations import derive_worker_name
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
+from detnewton.id_optimizer.sums import IdSums
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
 from detnewton.objective.profile import SplitProfile
@@ -93,6 +94,16 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """Of the split table. A worker waits for an allocation with the same."""
     columns: bytes = b""
     """Encoded `Columns`. Records omit them."""
+    id_task: bytes = b""
+    """For an id model: an encoded `IdTask`, whose dense part is `task`."""
+    transfer_seconds: float = 0.0
+    """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
+    vectors: dict[str, bytes] = {}
+    """The long vectors that `id_task` names, by digest."""
+
+    def strip_vectors(self) -> "RoundRequest":
+        """Keep only their digests. The transport sends each vector by itself, once."""
+        return msgspec.structs.replace(self, vectors=dict.fromkeys(self.vectors, b""))
 
 
 class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -112,9 +123,9 @@ class Part(msgspec.Struct, frozen=True, eq=False, array_like=True):
 class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     """One part from a worker, or a batch from a relay.
 
-    Without `hessian`, each part is accepted or rejected by itself. With it, the submission is atomic, and is one backup
-    or primary parts of one site: if one is rejected, the others are rejected as OVERLAPPING_SUM, and may be summed and
-    sent again.
+    Without `hessian` or `id_sums`, each part is accepted or rejected by itself. Otherwise the submission is atomic, and
+    is one backup or primary parts of one site: if one is rejected, the others are rejected as OVERLAPPING_SUM, and may
+    be summed and sent again.
     """
 
     tag: RoundTag
@@ -122,6 +133,11 @@ class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     parts: list[Part]
     hessian: np.ndarray | None = None
     """Packed upper triangle: the plain sum over the contributions. A relay adds in float64."""
+    id_sums: IdSums | None = None
+
+    @property
+    def is_atomic(self) -> bool:
+        return self.hessian is not None or self.id_sums is not None
 
     def __post_init__(self) -> None:
         if len(self.parts) != len(self.contributions):
