@@ -1,6 +1,6 @@
 """Times `Model.predict_proba` on a memory-mapped model with 26 id fields. Every call scores other, uniformly drawn ids.
 
-    python -m benchmarks.id_scoring DIRECTORY
+python -m benchmarks.id_scoring DIRECTORY
 """
 
 import argparse
@@ -31,7 +31,21 @@ def write_model(path, ids_per_field, generator):
         arrays[name] = np.sort(keys), generator.normal(0, 0.1, ids_per_field)
     fields = tuple(IdField(name, (IdColumn(name),)) for name in FIELD_NAMES)
     encoding = Encoding(columns=tuple(map(InputColumn, FEATURE_NAMES)), id_fields=fields)
-    model = Model(version=1, snapshot="hour", feature_names=FEATURE_NAMES, coefficients=[0.1] * 13, intercept=0.0, l2=1e-6, converged=True, coverage=1.0, missing_shards=[], round_count=1, pooled_round_count=0, encoding=encoding, format_version=2)
+    model = Model(
+        version=1,
+        snapshot="hour",
+        feature_names=FEATURE_NAMES,
+        coefficients=[0.1] * 13,
+        intercept=0.0,
+        l2=1e-6,
+        converged=True,
+        coverage=1.0,
+        missing_shards=[],
+        round_count=1,
+        pooled_round_count=0,
+        encoding=encoding,
+        format_version=2,
+    )
     model.add_ids(arrays, l2=1e-6).save(path)
 
 

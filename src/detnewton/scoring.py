@@ -120,8 +120,8 @@ def _get_column_names(rows: Any) -> list[Any] | None:
         return list(rows.dtype.names) if rows.dtype.names else None
     # One row of a pandas frame is a Series, whose index holds the names. Arrow's `columns` holds the arrays.
     for attribute in ("columns", "index") if hasattr(rows, "iloc") else ("column_names", "columns"):
-        if hasattr(rows, attribute):
-            return list(getattr(rows, attribute))
+        if (names := getattr(rows, attribute, None)) is not None:
+            return list(names.tolist() if hasattr(names, "tolist") else names)
     return None
 
 
@@ -197,6 +197,8 @@ def _select_columns(
 ) -> list[Any]:
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
     names, present = [term.name for term in terms], set(column_names)
+    if len(present) == len(column_names) and present.issuperset(names):
+        return [rows[name] for name in names]
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
         unused_names: dict[str, list[str]] = {}

@@ -65,16 +65,15 @@ def hash_texts(content: Any, starts: np.ndarray, stops: np.ndarray) -> tuple[np.
     """Return the key that each `content[start:stop]` has as an identity, and whether its identity may differ."""
     content = b"".join([_PADDING, content, _PADDING])
     starts, stops, data = starts + len(_PADDING), stops + len(_PADDING), np.frombuffer(content, np.uint8)
-    lengths, words, class_words = stops - starts, _view_words(content), _view_words(content.translate(BYTE_CLASSES))
-    is_negative, masks = data.take(starts) == 45, _LOW_BYTE_MASKS.take(lengths, mode="clip")
-    states = absorb_word(np.uint64(0), words[starts] & masks)
-    classes = (class_words[starts] & masks) >> (is_negative * np.uint64(8))
+    lengths, words = stops - starts, np.ndarray(len(content) - 7, "<u8", content, strides=(1,))
+    is_negative = data.take(starts) == 45
+    word, classes = _read_words(words, starts, lengths)
+    states, classes = absorb_word(np.uint64(0), word), classes >> (is_negative * np.uint64(8))
     indices, position = np.flatnonzero(lengths > 8), 8
     while len(indices):
-        positions, remaining = starts[indices] + position, lengths[indices] - position
-        masks = _LOW_BYTE_MASKS.take(remaining, mode="clip")
-        states[indices] = absorb_word(states[indices], words[positions] & masks)
-        classes[indices] |= class_words[positions] & masks
+        word, word_classes = _read_words(words, starts[indices] + position, remaining := lengths[indices] - position)
+        states[indices] = absorb_word(states[indices], word)
+        classes[indices] |= word_classes
         indices, position = indices[remaining > 8], position + 8
     digit_counts, first_bytes = lengths - is_negative, data.take(starts + is_negative)
     is_integer, has_leading_zero, is_irregular = classify_text(classes, digit_counts, first_bytes, data.take(stops - 1))
@@ -86,9 +85,10 @@ def hash_texts(content: Any, starts: np.ndarray, stops: np.ndarray) -> tuple[np.
     return keys, is_irregular
 
 
-def _view_words(content: bytes) -> np.ndarray:
-    """Return the 8 bytes that start at each position."""
-    return np.ndarray(len(content) - 7, "<u8", content, strides=(1,))
+def _read_words(words: np.ndarray, starts: np.ndarray, lengths: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the first 8 of `lengths` bytes at `starts`, and their classes. `words` has an entry for each byte."""
+    values, masks = words[starts], _LOW_BYTE_MASKS.take(lengths, mode="clip")
+    return values & masks, np.frombuffer(values.tobytes().translate(BYTE_CLASSES), "<u8") & masks
 
 
 def _parse_digits(words: np.ndarray, stops: np.ndarray, digit_counts: np.ndarray) -> np.ndarray:

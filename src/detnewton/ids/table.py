@@ -13,8 +13,9 @@ import numpy as np
 
 MAGIC = b"DNIDS\x00\x00\x01"
 _HEADER_BYTES = 16
-_BUCKET_SIZE_BITS = 3
-"""A bucket of the directory has 4 to 8 keys on average."""
+_BUCKET_SIZE_BITS = 2
+"""A bucket of the directory has 2 to 4 keys on average."""
+_FIRST_STEP_COUNT = 3
 
 
 class _Directory(NamedTuple):
@@ -24,8 +25,6 @@ class _Directory(NamedTuple):
     first_buckets: np.ndarray
     shifts: np.ndarray
     """These two have an entry for each field."""
-    step_count: int
-    """Of a binary search in the largest bucket."""
 
 
 def encode_table(fields: Sequence[tuple[np.ndarray, np.ndarray]]) -> bytes:
@@ -55,30 +54,37 @@ class IdTable:
 
     @cached_property
     def _directory(self) -> _Directory:
-        parts, shifts, max_size = [], [], 1
+        parts, shifts = [], []
         for index, first_index in enumerate(self._bounds[:-1]):
             keys = self.get_field(index)[0]
             bit_count = max(len(keys).bit_length() - _BUCKET_SIZE_BITS, 1)
             sizes = np.bincount((keys >> (64 - bit_count)).view(np.int64), minlength=2**bit_count)
             parts.append((sizes.cumsum() - sizes + first_index).astype(np.uint32))
             shifts.append(64 - bit_count)
-            max_size = max(max_size, int(sizes.max()))
         first_buckets = np.array([0, *accumulate(map(len, parts))])
-        return _Directory(
-            np.concatenate(parts), first_buckets, np.array(shifts, np.uint64), (max_size - 1).bit_length()
-        )
+        return _Directory(np.concatenate(parts), first_buckets, np.array(shifts, np.uint64))
 
     def find_coefficients(self, keys: np.ndarray, field_indices: np.ndarray) -> np.ndarray:
-        """Return the float32 coefficient of each key, or 0 if it is absent. `field_indices` is broadcast to `keys`."""
+        """Return the float32 coefficient of each key, or 0 if it is absent. `field_indices` has one per row."""
         if not len(self._keys):
             return np.zeros(keys.shape, np.float32)
-        starts, first_buckets, shifts, step_count = self._directory
-        last_indices = self._bounds[field_indices + 1] - 1
+        starts, first_buckets, shifts = self._directory
         buckets = (keys >> shifts[field_indices]).view(np.int64) + first_buckets[field_indices]
-        indices = starts.take(buckets).astype(np.int64)
+        last_indices = (self._bounds[field_indices + 1] - 1).repeat(keys.shape[-1])
+        indices = starts.take(buckets.ravel(), mode="clip").astype(np.int64)
+        return self._search_keys(keys.ravel(), indices, last_indices, _FIRST_STEP_COUNT).reshape(keys.shape)
+
+    def _search_keys(
+        self, keys: np.ndarray, indices: np.ndarray, last_indices: np.ndarray, step_count: int
+    ) -> np.ndarray:
+        """Bisect the `2**step_count` entries from each of `indices`, and then longer ranges for the keys beyond."""
         for bit in reversed(range(step_count)):
             probes = np.minimum(indices + ((1 << bit) - 1), last_indices)
-            indices += (self._keys.take(probes) < keys) * (1 << bit)
-        is_found = (self._keys.take(indices, mode="clip") == keys) & (indices <= last_indices)
-        coefficients: np.ndarray = self._coefficients.take(indices, mode="clip") * is_found
+            indices += (self._keys.take(probes, mode="clip") < keys) * (1 << bit)
+        found_keys, is_in_field = self._keys.take(indices, mode="clip"), indices <= last_indices
+        coefficients: np.ndarray = self._coefficients.take(indices, mode="clip") * ((found_keys == keys) & is_in_field)
+        if len(beyond := np.flatnonzero((found_keys < keys) & is_in_field)):
+            coefficients[beyond] = self._search_keys(
+                keys[beyond], indices[beyond] + 1, last_indices[beyond], step_count + 1
+            )
         return coefficients
