@@ -67,7 +67,8 @@ def measure_downloads(cluster, reader_count):
         connection.request("GET", f"/v1/coefficients/{ids.sha256}", headers=headers)
         with connection.sock, open(connection.sock.fileno(), "rb", buffering=0, closefd=False) as ciphertext:
             while byte_count < ids.byte_count:
-                assert (count := ciphertext.readinto(buffer)), f"the response ended after {byte_count} bytes"
+                count = ciphertext.readinto(buffer)
+                assert count, f"the response ended after {byte_count} bytes"
                 byte_count += count
 
     start_time, cpu_seconds, latencies = time.monotonic(), list(map(measure_cpu_seconds, replicas)), [0.0]

@@ -7,8 +7,10 @@ import argparse
 import asyncio
 import multiprocessing
 import os
+import tempfile
 import time
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -16,13 +18,12 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.id_cluster import describe_usage, measure_cpu_seconds
+from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
-from detnewton.formats.codec import encode_value
+from detnewton.formats.codec import decode_value, encode_value
 from detnewton.id_optimizer.state import IdLayout
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
-from detnewton.cluster.ports import PortReservations
-from detnewton.formats.codec import decode_value
 from detnewton.nodes.relay.process import run_relay
 from detnewton.numerics.ids.sparse_vectors import SparseSum
 from detnewton.optimizer.task import RoundTask
@@ -31,8 +32,6 @@ from detnewton.scheduler.messages import Inventory
 from detnewton.security.authority import issue_credentials
 from tests.network_faults.harness import Network, build_allocation, build_assignment, build_contribution, build_request
 from tests.support.waiting import wait_until_async
-import tempfile
-from pathlib import Path
 
 FIELD_COUNT = 26
 ROUND_COUNT = 5
@@ -42,8 +41,15 @@ def build_round(id_count):
     """Return a request without its vectors, and one worker's answer."""
     size, generator, request = id_count // FIELD_COUNT, np.random.default_rng(0), build_request()
     layout = IdLayout(
-        vocabulary_digest="", field_sizes=[size] * FIELD_COUNT, heads=[], head_mean_squares=np.zeros(0), nodes=[],
-        regressions=[], weight_sum=1.0, max_row_length=FIELD_COUNT, mean_square_sum=1.0,
+        vocabulary_digest="",
+        field_sizes=[size] * FIELD_COUNT,
+        heads=[],
+        head_mean_squares=np.zeros(0),
+        nodes=[],
+        regressions=[],
+        weight_sum=1.0,
+        max_row_length=FIELD_COUNT,
+        mean_square_sum=1.0,
     )
     task = IdTask(dense=decode_value(request.task, RoundTask), field_count=FIELD_COUNT, layout=layout)
     gradient = SparseSum.from_array(generator.random(size) * (generator.random(size) < 1 / 3))

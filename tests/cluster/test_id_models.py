@@ -1,4 +1,4 @@
-"""The life of id models on a real cluster with relays: retrains, the gate, decisions, pruning, the audit and backups."""
+"""Id models on a real cluster with relays: retrains, the gate, decisions, pruning, the audit and backups."""
 
 import json
 

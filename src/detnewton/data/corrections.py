@@ -13,13 +13,13 @@ from detnewton.data.chunks import Segment
 from detnewton.data.columns import check_columns, check_id_columns
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.data.id_columns import read_id_parts
+from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.errors import InputError
 from detnewton.ids.cells import IdCells, compute_item_keys
 from detnewton.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
 from detnewton.ids.table import IdTable
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
-from detnewton.errors import InputError
 from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
 from detnewton.objective.encoder import CategoryEncoder
 

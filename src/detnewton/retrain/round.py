@@ -39,7 +39,7 @@ class Round:
         self._set_included(is_included)
         self.optimizer, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
         self.state, self.recorded_request = self.optimizer.state, request.strip_vectors()
-        id_files = {digest: parent.vectors[digest] for digest in list_id_digests(columns.corrections)}
+        id_files = {digest: parent.vectors[digest] for digest in list_id_digests(self.draft.corrections)}
         request = replace(request, vectors=request.vectors | id_files)
         new_bytes = sum(len(blob) for digest, blob in request.vectors.items() if digest not in sent_digests)
         transfer_seconds = (new_bytes + self.optimizer.estimate_answer_bytes(file_bytes)) / _MIN_BYTES_PER_SECOND

@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from detnewton.formats.codec import compute_digest
 from detnewton.formats.settings import RetrainSpec
+from detnewton.ids.table import encode_table
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
-from detnewton.ids.table import encode_table
-from detnewton.formats.codec import compute_digest
-from detnewton.objective.encoding import Encoding, InputColumn, group_feature_names
+from detnewton.objective.encoding import Encoding, InputColumn, group_feature_names, list_id_columns
 from detnewton.scoring import fold_column_name
 from detnewton.terms import CategoryTerm, NumericTerm, Term, match_coefficients
 from detnewton.verdicts.baseline import ServedFit

@@ -25,6 +25,7 @@ from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerifi
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.corrections import attach_id_files
 from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep

@@ -29,7 +29,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     version_count: int
     replayed_count: int
     expired_count: int
-    """Rounds whose record has expired on every replica. Only their entries were checked."""
+    """Rounds that were not replayed, because no replica has their record or, for an id model, their vectors."""
     lagging_replicas: dict[str, int]
     """For each replica that is behind, the version up to which it holds every file."""
 
@@ -75,12 +75,12 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         _check_documents(index)
     _check_coefficient_files(indexes)
     _verify_blob_files(indexes, coefficient_versions | versions_by_digest)
-    version_count = indexes[0].state.version
+    version_count, replayed_count = indexes[0].state.version, replay_versions(indexes, retained_rounds)
     return AuditReport(
         replica_count=len(indexes),
         version_count=version_count,
-        replayed_count=replay_versions(indexes, retained_rounds),
-        expired_count=expired_count,
+        replayed_count=replayed_count,
+        expired_count=expired_count + len(retained_rounds) - replayed_count,
         lagging_replicas={
             index.path.parent.resolve().name: index.state.complete_version
             for index in indexes
