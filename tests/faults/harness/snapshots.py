@@ -10,7 +10,7 @@ SITE_COUNT = 3
 SHARDS = [f"shard-{index:02}" for index in range(SHARD_COUNT)]
 """They hold 32.2%, 16.1%, 10.7%, 8.1%, ... and 2.7% of the rows."""
 ID_SETTINGS = {"ids": ["ad", "campaign", "page"], "id_l2": 1e-3}
-"""With this penalty few ids have a coarse column, so that every message fits in one frame."""
+"""With this penalty only the frequent ids have a coarse column."""
 _LARGEST_ROW_COUNT = 12_000
 _FEATURE_COUNT = 8
 _DISTINCT_HOUR_COUNT = 6

@@ -17,6 +17,7 @@ UPGRADE_PREFIX = f"GET /v{PROTOCOL_VERSION}/connect".encode()
 _BINARY_FRAME = 0x82
 _TEXT_FRAME = 0x81
 _PONG_FRAME = 0x8A
+_SINGLE_FRAME_BYTES, _CHUNK_BYTES = 128 << 10, 16_000
 _MAX_DELAY_SECONDS = 1.0
 
 
@@ -191,16 +192,24 @@ class _FrameParser:
 
     def __init__(self):
         self._buffer = b""
+        self._chunks = []
+        """The frames of a long message so far: its length, then its chunks."""
         self.message_byte_count = 0
 
     def parse_frames(self, data):
-        """Yield the bytes of each complete frame, with the encoded messages that it holds."""
+        """Yield the bytes of each complete frame or long message, with the encoded messages that it holds."""
         self._buffer += data
         while frame := self._take_frame():
             raw_bytes, payload = frame
-            assert raw_bytes[0] != _TEXT_FRAME, "the workload's messages must fit in one frame"
-            self.message_byte_count += len(payload) if raw_bytes[0] == _BINARY_FRAME else 0
-            yield raw_bytes, _split_batch(payload) if raw_bytes[0] == _BINARY_FRAME else []
+            is_message = raw_bytes[0] == _BINARY_FRAME
+            if raw_bytes[0] == _TEXT_FRAME or (is_message and self._chunks):
+                self._chunks.append(frame)
+                raw_chunks, (header, *payloads) = zip(*self._chunks, strict=True)
+                if sum(map(len, payloads)) < int(header):
+                    continue
+                raw_bytes, payload, self._chunks = b"".join(raw_chunks), b"".join(payloads), []
+            self.message_byte_count += len(payload) if is_message else 0
+            yield raw_bytes, _split_batch(payload) if is_message else []
 
     def _take_frame(self):
         buffer = self._buffer
@@ -223,5 +232,12 @@ def _split_batch(payload):
 
 
 def _encode_frame(payload, is_masked=True):
-    """Return a binary frame. A client's has the mask 0, and a server's has none."""
-    return struct.pack("!BBQ", _BINARY_FRAME, 0x80 * is_masked | 127, len(payload)) + bytes(4 * is_masked) + payload
+    """Return a binary frame, or the frames of a long message. A client's have the mask 0, and a server's have none."""
+    frames = [(_BINARY_FRAME, payload)]
+    if len(payload) > _SINGLE_FRAME_BYTES:
+        chunks = (payload[start : start + _CHUNK_BYTES] for start in range(0, len(payload), _CHUNK_BYTES))
+        frames = [(_TEXT_FRAME, b"%d" % len(payload)), *((_BINARY_FRAME, chunk) for chunk in chunks)]
+    return b"".join(
+        struct.pack("!BBQ", kind, 0x80 * is_masked | 127, len(data)) + bytes(4 * is_masked) + data
+        for kind, data in frames
+    )
