@@ -294,6 +294,11 @@ class SplitPipeline:
                     self._trim_backup(split)
                     self._update_finished(split)
 
+    def is_streaming(self, scan: Scan) -> bool:
+        """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""
+        with self._condition:
+            return any(not split.taken_chunks <= split.cached.chunks.keys() for split in scan.splits)
+
     def _find_chunk(self, scan: Scan) -> tuple[PipelineSplit, int] | None:
         """A split can leave its scan until a chunk is taken, so that waits for its load, unless memory is full."""
         for split, index in scan.ready:

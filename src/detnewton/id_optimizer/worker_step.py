@@ -3,15 +3,16 @@
 import copy
 import dataclasses
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import chain
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from detnewton.id_optimizer.key_counting import count_keys
 from detnewton.id_optimizer.row_pass import RowPass, SliceGroup
-from detnewton.id_optimizer.sums import IdSums
+from detnewton.id_optimizer.sums import IdSums, add_id_sums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.vectors import Vectors, VectorStore
 from detnewton.id_optimizer.vocabulary import Vocabulary
@@ -22,6 +23,9 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SliceSums
 from detnewton.optimizer.task import Contribution
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+
+_MIN_BATCH_BYTES, _BATCH_BYTES_PER_ID = 256 << 20, 128
+"""Of rows, for each thread. A batch costs a pass over the vocabulary, and the leader sees no progress during one."""
 
 
 class IdWorkerStep:
@@ -41,16 +45,35 @@ class IdWorkerStep:
         row_count: int,
         splits: Iterable[WeightedRows],
         is_supplement: bool = False,
+        needs_memory: Callable[[], bool] = lambda: False,
     ) -> tuple[Contribution, IdSums]:
-        """The arguments are those of `WorkerStep.evaluate`. All of `splits` are in memory together."""
-        loaded = sorted(splits, key=lambda split: split.index)
-        if task.layout is None:
-            sums = count_keys(loaded, task.field_count, task.dense.dimension - 1, self._thread_count)
-        else:
-            store = VectorStore(vectors)
-            groups, loaded = self._evaluate_splits(task, store, loaded)
-            sums = RowPass(task, store, groups, self._thread_count).compute_sums()
-        return self._dense_step.evaluate(task.dense, None, source_id, row_count, loaded, is_supplement)[0], sums
+        """`splits` are evaluated in batches. Once `needs_memory` is true, a batch ends and its rows are released."""
+        chunks, store, totals = iter(splits), VectorStore(vectors), list[IdSums]()
+        max_batch_bytes = self._thread_count * max(_MIN_BATCH_BYTES, _BATCH_BYTES_PER_ID * task.id_count)
+
+        def take_batch() -> list[WeightedRows]:
+            batch, byte_count = [], 0
+            for chunk in chunks:
+                batch.append(chunk)
+                byte_count += chunk.rows.byte_count
+                if needs_memory() or (task.layout and byte_count >= max_batch_bytes):
+                    break
+            return sorted(batch, key=lambda split: split.index)
+
+        def evaluate_batch(batch: list[WeightedRows]) -> list[WeightedRows]:
+            if task.layout is None:
+                sums = count_keys(batch, task.field_count, task.dense.dimension - 1, self._thread_count)
+            else:
+                groups, batch = self._evaluate_splits(task, store, batch)
+                sums = RowPass(task, store, groups, self._thread_count).compute_sums()
+            totals[:] = [add_id_sums([*totals, sums], self._thread_count)]
+            return batch
+
+        views = chain.from_iterable(map(evaluate_batch, iter(take_batch, [])))
+        contribution, _ = self._dense_step.evaluate(task.dense, None, source_id, row_count, views, is_supplement)
+        if not totals:
+            evaluate_batch([])
+        return contribution, totals[0]
 
     def _evaluate_splits(
         self, task: IdTask, store: VectorStore, splits: list[WeightedRows]

@@ -7,7 +7,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
@@ -242,8 +242,8 @@ class SplitHost:
             step = self._idle_id_steps.pop()
         except IndexError:
             step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
-        task = decode_value(request.id_task, IdTask)
-        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement)
+        task, needs_memory = decode_value(request.id_task, IdTask), partial(self._pipeline.is_streaming, scan)
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
         self._idle_id_steps = [step]
         return PartResult(scan.indices, contribution, id_sums=id_sums)
 

@@ -75,6 +75,7 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
     application = web.Application(
         middlewares=[_create_middleware(replica, credentials)], client_max_size=MAX_BODY_BYTES
     )
+    application[coefficients.FILE_SENDER] = coefficients.FileSender()
     application.add_routes(web.route(r.method, r.path, _bind_route(replica, credentials, r)) for r in ROUTES)
     application.router.add_get(LIVE_STATE_PATH, _bind_peer_route(replica, monitoring.get_live_state))
     application.router.add_get(HEALTH_PATH, _bind_peer_route(replica, monitoring.get_liveness))
