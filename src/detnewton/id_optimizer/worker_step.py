@@ -45,9 +45,9 @@ class IdWorkerStep:
         row_count: int,
         splits: Iterable[WeightedRows],
         is_supplement: bool = False,
-        needs_memory: Callable[[], bool] = lambda: False,
+        needs_memory: Callable[[int], bool] = lambda _byte_count: False,
     ) -> tuple[Contribution, IdSums]:
-        """`splits` are evaluated in batches. Once `needs_memory` is true, a batch ends and its rows are released."""
+        """`splits` are evaluated in batches. One also ends, and is released, once `needs_memory` of its bytes."""
         chunks, store, totals = iter(splits), VectorStore(vectors), list[IdSums]()
         max_batch_bytes = self._thread_count * max(_MIN_BATCH_BYTES, _BATCH_BYTES_PER_ID * task.id_count)
 
@@ -56,7 +56,7 @@ class IdWorkerStep:
             for chunk in chunks:
                 batch.append(chunk)
                 byte_count += chunk.rows.byte_count
-                if needs_memory() or (task.layout and byte_count >= max_batch_bytes):
+                if needs_memory(byte_count) or (task.layout and byte_count >= max_batch_bytes):
                     break
             return sorted(batch, key=lambda split: split.index)
 

@@ -7,7 +7,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -36,6 +36,8 @@ from detnewton.scheduler.messages import SplitFailure, compute_split_key
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_STREAMED_ID_BYTES = 256 << 20
+"""Of streamed rows that an id round evaluates together, because each batch costs a pass over the vocabulary."""
 
 
 class SplitHost:
@@ -242,7 +244,11 @@ class SplitHost:
             step = self._idle_id_steps.pop()
         except IndexError:
             step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
-        task, needs_memory = decode_value(request.id_task, IdTask), partial(self._pipeline.is_streaming, scan)
+        task, pipeline = decode_value(request.id_task, IdTask), self._pipeline
+
+        def needs_memory(byte_count: int) -> bool:
+            return byte_count >= min(pipeline.memory_limit // 4, _STREAMED_ID_BYTES) and pipeline.is_streaming(scan)
+
         contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
         self._idle_id_steps = [step]
         return PartResult(scan.indices, contribution, id_sums=id_sums)
