@@ -10,7 +10,7 @@ from detnewton.id_optimizer.state import IdState
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics.ids.long_vectors import sum_squares
-from detnewton.numerics.linear_solver import mirror_upper, solve_lower
+from detnewton.numerics.linear_solver import solve_lower, unpack_symmetric
 
 ID_GAP_TOLERANCE = 1e-6
 _FLOAT32_ROUNDOFF, _FLOAT64_ROUNDOFF = 2.0**-24, 2.0**-53
@@ -55,9 +55,9 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
     )
     tail_part = max(squared_gradient - float(head_gradient @ head_gradient), 0.0) / (2 * id_l2 * objective)
     bound = GapBound(math.inf, gradient_norm * gradient_norm / (2 * id_l2 * objective), tail_part)
-    if not len(sums.hessian):
+    if not len(sums.dense_hessian):
         return bound
-    hessian = _extract_dense_hessian(sums.hessian, len(accepted.point.dense))
+    hessian = unpack_symmetric(sums.dense_hessian, len(accepted.point.dense))
     corrections = [_correct_dense_gradient(state, hessian, is_damped) for is_damped in (False, True)]
     gap = min(
         item.gap + np.square(gradient_norm + math.sqrt(sums.trace) * item.decrement) / (2 * id_l2)
@@ -75,18 +75,6 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
             "l2, or set standardize"
         )
     return bound._replace(total=float(gap / (objective - gap)) if gap < objective else math.inf, obstacle=obstacle)
-
-
-def _extract_dense_hessian(packed: np.ndarray, dense_count: int) -> np.ndarray:
-    dimension, matrix, start = math.isqrt(2 * len(packed)), np.zeros((dense_count, dense_count)), 0
-    for index in range(dense_count):
-        matrix[index, index:] = packed[start : start + dense_count - index]
-        start += dimension - index
-    return mirror_upper(matrix)
-
-
-def get_curvature_sum(sums: IdSums, dense_count: int) -> float:
-    return float(_extract_dense_hessian(sums.hessian, dense_count)[-1, -1])
 
 
 def _correct_dense_gradient(state: IdState, hessian: np.ndarray, is_damped: bool) -> _DenseCorrection:

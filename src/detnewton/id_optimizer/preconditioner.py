@@ -24,7 +24,9 @@ from detnewton.numerics.parallel import map_in_threads
 
 _DENSE_DAMPING, _COARSE_DAMPING = 1e-13, 1e-11
 """Relative to the diagonal. Coarse columns may be linearly dependent."""
-_MIN_SECONDARY_WEIGHT = 1e-3
+_FINE_WEIGHT, _SECONDARY_WEIGHT = 0.7, 0.4
+"""Of the inverse pivots. Fields that share rows would otherwise overshoot together."""
+_MIN_SECONDARY_SHARE = 1e-3
 
 
 class Direction(NamedTuple):
@@ -45,16 +47,18 @@ def build_preconditioner(state: IdState, sums: IdSums, store: VectorStore, threa
     def invert_pivots(index: int) -> np.ndarray:
         inverses = 1 / (remainders[index] + id_l2)
         if index >= len(sizes):  # A secondary node adds only what its child contributes.
-            inverses -= (1 - _MIN_SECONDARY_WEIGHT) * np.minimum(
+            inverses -= (1 - _MIN_SECONDARY_SHARE) * np.minimum(
                 inverses, 1 / (curvatures[hierarchy.nodes[index].field] + id_l2)
             )
-        rounded: np.ndarray = inverses.astype(np.float32)
+        rounded: np.ndarray = ((_FINE_WEIGHT if index < len(sizes) else _SECONDARY_WEIGHT) * inverses).astype(
+            np.float32
+        )
         call_kernel("sum_overlaps", arrays.records[index], rounded, overlaps[index])
         return rounded
 
     pivots_digest = store.add_arrays(*map_in_threads(invert_pivots, range(len(hierarchy.nodes)), thread_count))
     dense_count = len(state.dense.feature_names) + 1
-    matrix = unpack_upper(sums.hessian, dense_count + hierarchy.column_count)
+    matrix = unpack_upper(sums.coarse_hessian, dense_count + hierarchy.column_count)
     matrix[:dense_count, :dense_count] += np.diag(compute_basis_penalties(state))
     matrix[dense_count:, dense_count:] += id_l2 * compute_basis_gram(hierarchy, arrays, sizes, thread_count)
     dampings = np.repeat([_DENSE_DAMPING, _COARSE_DAMPING], [dense_count, hierarchy.column_count])

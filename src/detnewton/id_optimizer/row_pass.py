@@ -4,7 +4,6 @@ Margins are computed slice by slice, and sums by id field by field. So no two th
 results do not depend on their number.
 """
 
-import math
 from collections.abc import Callable, Iterator
 from functools import reduce
 from operator import iadd
@@ -14,7 +13,7 @@ import numpy as np
 
 from detnewton.id_optimizer.coarse_hessian import CoarseHessianSum, symmetrize_products
 from detnewton.id_optimizer.hierarchy import HierarchyArrays
-from detnewton.id_optimizer.state import Regression
+from detnewton.id_optimizer.state import Hierarchy, Regression
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.vectors import VectorStore
@@ -22,12 +21,18 @@ from detnewton.numerics.ids.cholesky import pack_upper
 from detnewton.numerics.ids.dictionary import NULL_SLOT
 from detnewton.numerics.ids.evaluation import EvaluatedSlice, gather_panel
 from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum
+from detnewton.numerics.linear_solver import pack_symmetric
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.optimizer.task import count_hessian_values
 
 _PANEL_ROW_COUNT = 4104
-_MIN_GROUP_ROW_COUNT, _MAX_GROUP_COUNT = 100_000, 16
+_MIN_GROUP_ROW_COUNT, _MAX_GROUP_COUNT = 60_000, 16
 """Each group of slices has its own coarse Hessian, of about 20 MB."""
+_MIN_SAMPLE_ROW_COUNT = 300_000
+"""Of the coarse Hessian, on all workers together."""
+_SAMPLES_PER_PENALTY = 20
+"""An id whose curvature equals its penalty has this many sampled rows."""
 _UNIT_ROUNDOFF = 2.0**-53
 
 
@@ -51,7 +56,9 @@ class RowPass:
     def compute_sums(self) -> IdSums:
         task, fields, thread_count = self._task, range(self._task.field_count), self._thread_count
         gradients, head_gradients = zip(*map_in_threads(self._sum_gradient, fields, thread_count), strict=True)
-        traces = map_in_threads(_sum_trace, self._slices if task.hessian_dimension else (), thread_count)
+        exact_sums = np.zeros(count_hessian_values(task.dense.dimension) * task.needs_dense_hessian + 1)
+        if task.needs_dense_hessian:
+            reduce(iadd, map_in_threads(self._sum_exact_curvature, self._slices, thread_count), exact_sums)
         dropped = map_in_threads(_count_dropped_rows, self._groups if task.counts_dropped_rows else (), thread_count)
         return IdSums(
             gradients=list(gradients),
@@ -59,8 +66,9 @@ class RowPass:
             curvatures=list(map_in_threads(self._sum_curvatures, fields if task.hierarchy else (), thread_count)),
             votes=list(map_in_threads(self._count_votes, task.list_links(), thread_count)),
             regression_sums=list(map_in_threads(self._sum_regression, task.list_regressions(), thread_count)),
-            hessian=self._sum_hessian() if task.hessian_dimension else np.zeros(0),
-            trace=math.fsum(traces),
+            coarse_hessian=self._sum_coarse_hessian(task.hierarchy) if task.hierarchy else np.zeros(0),
+            dense_hessian=exact_sums[:-1],
+            trace=float(exact_sums[-1]),
             dropped_row_count=sum(dropped),
         )
 
@@ -114,42 +122,67 @@ class RowPass:
             call_kernel("merge_votes", indices[child].astype(np.int64), candidates, group.scale * surpluses, *totals)
         return ParentVotes.from_arrays(*totals)
 
-    def _sum_hessian(self) -> np.ndarray:
-        hierarchy, dense_count = self._task.hierarchy, self._task.dense.dimension
-        arrays = HierarchyArrays.from_store(hierarchy, self._layout.field_sizes, self._store) if hierarchy else None
-        row_count = sum(item.block.row_count for item, _ in self._slices)
-        group_count = min(row_count // _MIN_GROUP_ROW_COUNT + 1, _MAX_GROUP_COUNT)
+    def _sum_exact_curvature(self, member: tuple[EvaluatedSlice, SliceGroup]) -> np.ndarray:
+        """Return the packed dense Hessian of all of a slice's rows, then the trace of their ids' Hessian."""
+        item, group = member
+        curvatures = group.scale * item.curvatures[: item.block.row_count]
+        panels = self._gather_panels(item, np.arange(len(curvatures)), curvatures)
+        hessian = reduce(iadd, (panel @ panel.T for _, panel in panels))
+        return np.append(pack_symmetric(hessian), _bound_squared_norms(item) @ curvatures)
+
+    def _sum_coarse_hessian(self, hierarchy: Hierarchy) -> np.ndarray:
+        arrays = HierarchyArrays.from_store(hierarchy, self._layout.field_sizes, self._store)
+        samples = list(map_in_threads(self._sample_rows, self._slices, self._thread_count))
+        group_count = min(sum(len(rows) for rows, _ in samples) // _MIN_GROUP_ROW_COUNT + 1, _MAX_GROUP_COUNT)
+        dense_count = self._task.dense.dimension
         dense_sums = np.zeros((group_count, dense_count, dense_count))
 
         def sum_group(index: int) -> np.ndarray:
-            coarse = CoarseHessianSum(hierarchy, arrays, dense_count) if hierarchy and arrays else None
-            for item, group in self._slices[index::group_count]:
-                if coarse:
-                    cells = zip(item.id_blocks, group.slot_indices, strict=True)
-                    fields = {field: (*block.get_arrays(), indices) for field, (block, indices) in enumerate(cells)}
-                    coarse.load_rows(fields, item.block.row_count)
-                for first_row, panel in self._gather_panels(item, group.scale):
+            coarse = CoarseHessianSum(hierarchy, arrays, dense_count)
+            for position in range(index, len(samples), group_count):
+                (item, group), (rows, curvatures) = self._slices[position], samples[position]
+                blocks = (block.take_rows(rows).get_arrays() for block in item.id_blocks)
+                coarse.load_rows({f: (*cells, group.slot_indices[f]) for f, cells in enumerate(blocks)}, len(rows))
+                for first_row, panel in self._gather_panels(item, rows, curvatures):
                     dense_sums[index] += panel @ panel.T
-                    if coarse:
-                        coarse.add_rows(first_row, panel[-1], panel)
-            return coarse.matrix if coarse else np.zeros((0, dense_count))
+                    coarse.add_rows(first_row, panel[-1], panel)
+            return coarse.matrix
 
         products = reduce(iadd, map_in_threads(sum_group, range(group_count), self._thread_count))
-        matrix = np.empty((self._task.hessian_dimension,) * 2)
+        matrix = np.empty((dense_count + hierarchy.column_count,) * 2)
         matrix[:dense_count] = np.hstack([dense_sums.sum(axis=0), products[:, :dense_count].T])
         matrix[dense_count:, dense_count:] = symmetrize_products(products[:, dense_count:])
         return pack_upper(matrix)
 
-    def _gather_panels(self, item: EvaluatedSlice, scale: float) -> Iterator[tuple[int, np.ndarray]]:
-        factors = np.sqrt(scale * item.curvatures[: item.block.row_count])
+    def _sample_rows(self, member: tuple[EvaluatedSlice, SliceGroup]) -> tuple[np.ndarray, np.ndarray]:
+        """Return a sample in proportion to an estimate of each row's leverage, and its inflated curvatures."""
+        (item, group), frame = member, self._task.dense.frame
+        block = item.block
+        curvatures = group.scale * item.curvatures[: block.row_count]
+        if not self._task.is_sampled:
+            return np.arange(len(curvatures)), curvatures
+        assert frame
+        dense_norms = np.zeros(len(block.weights))
+        basis_map = block.compute_basis_map(self._basis.centers, self._basis.scales)
+        call_kernel("add_squared_norms", block.tiles, *basis_map, dense_norms)
+        rates = 1 + dense_norms[: block.row_count] / self._task.dense.dimension
+        rates *= _MIN_SAMPLE_ROW_COUNT / 2 / frame.mean_curvature
+        rates += _bound_squared_norms(item) * (_SAMPLES_PER_PENALTY / self._task.id_l2 / self._task.field_count)
+        rates = np.minimum(rates * curvatures, 1.0)
+        rows = np.flatnonzero(np.random.default_rng(block.first_row).random(len(rates)) < rates)
+        return rows, curvatures[rows] / rates[rows]
+
+    def _gather_panels(
+        self, item: EvaluatedSlice, rows: np.ndarray, curvatures: np.ndarray
+    ) -> Iterator[tuple[int, np.ndarray]]:
         basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-        for start in range(0, len(factors), _PANEL_ROW_COUNT):
-            yield start, gather_panel(item.block, start, factors[start : start + _PANEL_ROW_COUNT], *basis_map)
+        for start in range(0, len(rows), _PANEL_ROW_COUNT):
+            panel_rows = slice(start, start + _PANEL_ROW_COUNT)
+            yield start, gather_panel(item.block, rows[panel_rows], np.sqrt(curvatures[panel_rows]), *basis_map)
 
 
-def _sum_trace(member: tuple[EvaluatedSlice, SliceGroup]) -> float:
-    """Return at least the curvature-weighted sum of the rows' squared norms, in which an id may repeat."""
-    item, group = member
+def _bound_squared_norms(item: EvaluatedSlice) -> np.ndarray:
+    """Return at least the squared norm of each row's id values, among which an id may repeat."""
     squared_norms = np.full(item.block.row_count, float(sum(block.offsets is None for block in item.id_blocks)))
     for block in item.id_blocks:
         if block.offsets is not None:
@@ -158,7 +191,7 @@ def _sum_trace(member: tuple[EvaluatedSlice, SliceGroup]) -> float:
                 rows = np.flatnonzero(norms)
                 norms[rows] = np.add.reduceat(np.abs(block.values), block.offsets[rows], dtype=np.float64)
             squared_norms += norms * norms
-    return group.scale * float(squared_norms @ item.curvatures[: len(squared_norms)])
+    return squared_norms
 
 
 def _count_dropped_rows(group: SliceGroup) -> int:

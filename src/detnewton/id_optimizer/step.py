@@ -16,12 +16,15 @@ from detnewton.id_optimizer.state import AcceptedPoint, IdDecision, IdState, IdV
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics.ids import long_vectors
+from detnewton.numerics.ids.cholesky import factorize_semidefinite, solve_factored
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.summation import compute_dot
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import Responses, RoundInputs, add_terms
 from detnewton.optimizer.task import Term
+
+_PAIR_DAMPING = 1e-3
 
 
 class IdStep:
@@ -97,22 +100,18 @@ class IdStep:
         if kind is StepKind.BACKTRACK:
             zero = Direction(np.zeros(len(state.point.dense)), np.zeros(state.id_count))
             return self._add_differences([state.point, history[-1].point], np.ones(1), zero, are_points=True)
-        gradient = self._expand_vector(history[-1].gradient)
-        if kind is StepKind.COARSE:
-            return apply_preconditioner(state, gradient, self._store, self._thread_count, is_coarse_only=True)
-        # The two-loop recursion of L-BFGS. `products[i, j]` is move i times gradient change j, for i <= j.
+        # Block BFGS. `products` has each move times each gradient change, the newest first.
         points, gradients = [item.point for item in history], [item.gradient for item in history]
-        products, (first, second) = np.zeros((pair_count, pair_count)), np.zeros((2, pair_count))
-        for j, item in enumerate(history[1:]):
-            products[: j + 1, j] = item.curvatures[-1 - j :]
-        for i in reversed(range(pair_count)):
-            first[i] = (history[-1].slopes[i - pair_count] - compute_dot(products[i], first)) / products[i, i]
-        gradient = self._add_differences(gradients, -first, gradient, are_points=False)
-        step = apply_preconditioner(state, gradient, self._store, self._thread_count, is_coarse_only=False)
-        changes = self._dot_differences(gradients, step, are_points=False)
-        for j in range(pair_count):
-            second[j] = first[j] - (changes[j] + compute_dot(products[:, j], second)) / products[j, j]
-        return self._add_differences(points, second, step, are_points=True)
+        products, is_coarse = np.zeros((pair_count, pair_count)), kind is StepKind.COARSE
+        for age, item in enumerate(history[:0:-1]):
+            products[age, age:] = item.curvatures[::-1][: pair_count - age]
+        factor = factorize_semidefinite(products, np.full(pair_count, _PAIR_DAMPING), 1)
+        weights = solve_factored(factor, history[-1].slopes[::-1][:pair_count])[::-1].copy()
+        gradient = self._add_differences(gradients, -weights, self._expand_vector(gradients[-1]), are_points=False)
+        step = apply_preconditioner(state, gradient, self._store, self._thread_count, is_coarse_only=is_coarse)
+        if not is_coarse:
+            weights -= solve_factored(factor, self._dot_differences(gradients, step, are_points=False)[::-1])[::-1]
+        return self._add_differences(points, weights, step, are_points=True)
 
     def compute_slope(self, step: Direction) -> float:
         """Return the product of `step` and the gradient at the accepted point."""

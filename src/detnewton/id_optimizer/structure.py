@@ -10,7 +10,9 @@ from detnewton.id_optimizer.state import FieldNode, Regression
 from detnewton.numerics.ids.signatures import SHARE_BITS
 
 _MIN_PAIR_COUNT = 20
-_MIN_LINK_GAIN = 0.15
+_MIN_LINK_GAIN = 0.3
+_MIN_NESTING_GAIN = 0.8
+"""A weaker link gets a secondary node, so that the heads of its field also keep their plain columns."""
 _TIE_TOLERANCE = 0.05
 """Among predictors whose scores are this close, the field with the fewest ids is chosen."""
 _MAX_CHILD_COUNT = 3
@@ -27,14 +29,14 @@ def detect_structure(
     pairs = {field: _pair_rows(keys[:, field]) for field, size in enumerate(field_sizes) if size > 1}
     order = sorted((f for f in pairs if pairs[f].shape[1] >= _MIN_PAIR_COUNT), key=field_sizes.__getitem__)
     pairs = {field: pairs[field] for field in order}
-    links = _limit_entries(_find_links(keys, pairs, field_sizes), field_sizes)
     children: list[list[int | None]] = [[] for _ in field_sizes]
-    for child, parent in links:
-        children[parent].append(child)
+    for gain, child, parent in _limit_entries(_find_links(keys, pairs, field_sizes), field_sizes):
+        children[parent] += [child] if children[parent] or gain >= _MIN_NESTING_GAIN else [None, child]
     nodes = [FieldNode(field, items[0] if items else None) for field, items in enumerate(children)]
     nodes += [FieldNode(field, child) for field, items in enumerate(children) for child in items[1:]]
     derived = _limit_entries(_find_derived_columns(sample.get_features(), pairs), field_sizes)
-    regressions = [*((field, sample.feature_count) for field in list_fields), *derived]
+    regressions = [(field, sample.feature_count) for field in list_fields]
+    regressions += [(field, feature) for _, field, feature in derived]
     return nodes, [Regression(*item) for item in regressions[:_MAX_REGRESSION_COUNT]]
 
 
@@ -85,11 +87,11 @@ def _find_derived_columns(features: np.ndarray, pairs: dict[int, np.ndarray]) ->
     return sorted(derived, reverse=True)
 
 
-def _limit_entries(candidates: list[tuple[float, int, int]], field_sizes: list[int]) -> list[tuple[int, int]]:
+def _limit_entries(candidates: list[tuple[float, int, int]], field_sizes: list[int]) -> list[tuple[float, int, int]]:
     """Keep the (score, field, target) of the highest scores that fit, in their order. Each costs its field's size."""
     remaining, kept = _ENTRIES_PER_ID * sum(field_sizes) + _FREE_ENTRY_COUNT, set()
     for candidate in sorted(candidates, reverse=True):
         if field_sizes[candidate[1]] <= remaining:
             remaining -= field_sizes[candidate[1]]
             kept.add(candidate)
-    return [candidate[1:] for candidate in candidates if candidate in kept]
+    return [candidate for candidate in candidates if candidate in kept]

@@ -30,10 +30,12 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The Hessian's diagonal, for each field."""
     votes: list[ParentVotes] = []
     regression_sums: list[SparseSum] = []
-    hessian: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
-    """The packed upper triangle: the dense columns in the basis, the intercept, then any coarse columns."""
+    coarse_hessian: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The packed upper triangle: the dense columns in the basis, the intercept, then the coarse columns."""
+    dense_hessian: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The same without the coarse columns, but of every row."""
     trace: float = 0.0
-    """Of the ids' Hessian, if there is a `hessian`."""
+    """Of the ids' Hessian, if there is a `dense_hessian`."""
     dropped_row_count: int = 0
 
     def count_bytes(self) -> int:
@@ -44,7 +46,8 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             + sum(len(item.parents) for item in self.votes)
             + sum(len(item.keys) + item.counts.nbytes + item.mean_squares.nbytes for item in self.key_counts)
             + (len(self.sample.keys) + self.sample.features.nbytes if self.sample else 0)
-            + self.hessian.nbytes
+            + self.coarse_hessian.nbytes
+            + self.dense_hessian.nbytes
         )
 
     def is_well_formed(self, task: IdTask) -> bool:
@@ -55,9 +58,11 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             (self.curvatures, sizes if task.hierarchy else []),
             (self.regression_sums, regression_sizes),
         ]
+        coarse_dimension = task.dense.dimension + task.hierarchy.column_count if task.hierarchy else 0
         expected_arrays = [
             (self.head_gradient, head_count),
-            (self.hessian, count_hessian_values(task.hessian_dimension)),
+            (self.coarse_hessian, count_hessian_values(coarse_dimension)),
+            (self.dense_hessian, count_hessian_values(task.dense.dimension) * task.needs_dense_hessian),
         ]
         return (
             len(self.key_counts) == (0 if task.layout else task.field_count)
@@ -86,9 +91,9 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
     def add_lists(add_items: Callable[[Sequence[_Item]], _Item], lists: list[list[_Item]]) -> list[_Item]:
         return list(map_in_threads(add_items, zip(*lists, strict=True), min(thread_count, len(lists[0]))))
 
-    hessian, samples = parts[0].hessian.copy(), [part.sample for part in parts if part.sample]
+    hessian, samples = parts[0].coarse_hessian.copy(), [part.sample for part in parts if part.sample]
     for part in parts[1:]:
-        hessian += part.hessian
+        hessian += part.coarse_hessian
     return IdSums(
         key_counts=add_lists(merge_key_counts, [part.key_counts for part in parts]),
         sample=merge_key_samples(samples) if samples else None,
@@ -97,7 +102,8 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
         curvatures=add_lists(add_sparse_sums, [part.curvatures for part in parts]),
         votes=add_lists(merge_parent_votes, [part.votes for part in parts]),
         regression_sums=add_lists(add_sparse_sums, [part.regression_sums for part in parts]),
-        hessian=hessian,
+        coarse_hessian=hessian,
+        dense_hessian=sum_rows(np.array([part.dense_hessian for part in parts])),
         trace=math.fsum(part.trace for part in parts),
         dropped_row_count=sum(part.dropped_row_count for part in parts),
     )

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from detnewton.id_optimizer.state import FieldNode, Hierarchy, IdLayout, IdState, IdVector, Regression, StoredIds
-from detnewton.optimizer.request import build_task
+from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.task import RoundTask
 
 
@@ -18,6 +18,9 @@ class IdTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The ids of `dense.current_point`."""
     hierarchy: Hierarchy | None = None
     """If set, the workers send the coarse Hessian and each id's curvature."""
+    is_sampled: bool = True
+    """The coarse Hessian may come from a sample of the rows, whose size depends on `id_l2`."""
+    id_l2: float = 0.0
     needs_dense_hessian: bool = False
     needs_structure: bool = False
     """The workers send the votes and the sums for the nodes and regressions of `layout`."""
@@ -26,12 +29,6 @@ class IdTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     @property
     def id_count(self) -> int:
         return sum(self.layout.field_sizes) if self.layout else 0
-
-    @property
-    def hessian_dimension(self) -> int:
-        if self.hierarchy:
-            return self.dense.dimension + self.hierarchy.column_count
-        return self.dense.dimension * self.needs_dense_hessian
 
     def list_links(self) -> list[tuple[int, int]]:
         """Return the child field and the parent field of each vote."""
@@ -56,6 +53,8 @@ def build_id_task(state: IdState) -> IdTask:
         point=state.point,
         current=state.current if dense.current_point is not None else None,
         hierarchy=state.hierarchy if state.needs_coarse_hessian else None,
+        is_sampled=state.dense.rejected_step_count < EXACT_REJECTION_COUNT,
+        id_l2=state.id_l2,
         needs_dense_hessian=state.needs_dense_hessian,
         needs_structure=is_first,
         counts_dropped_rows=is_first and state.dropped_id_count > 0,

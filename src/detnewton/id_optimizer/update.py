@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
-from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap, get_curvature_sum
+from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap
 from detnewton.id_optimizer.state import IdDecision, IdState, StepKind
 from detnewton.id_optimizer.step import IdStep
 from detnewton.id_optimizer.sums import IdSums
@@ -19,7 +19,7 @@ from detnewton.optimizer.result import MIN_OBJECTIVE
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import Plan, Point
 from detnewton.optimizer.step import Decision, StepRecord
-from detnewton.optimizer.task import Term
+from detnewton.optimizer.task import Term, count_hessian_values
 from detnewton.optimizer.update import Update
 
 _MAX_PAIR_COUNT = 8
@@ -125,10 +125,11 @@ class _IdRound:
         progress = replace(state.progress, objective=max(min(objective, state.progress.objective), MIN_OBJECTIVE))
         if state.needs_coarse_hessian:
             inverse_pivots = self._store.get_array(state.preconditioner.inverse_pivots_digest)[: state.id_count]
+            column_count = state.preconditioner.hierarchy.column_count
             shrinkage = state.id_l2 * float(inverse_pivots.sum(dtype=np.float64))
             progress = replace(
                 progress,
-                curvature_sum=get_curvature_sum(self._sums, len(state.point.dense)),
+                curvature_sum=float(self._sums.coarse_hessian[-count_hessian_values(column_count + 1)]),
                 build_round=self._round_number,
                 parameter_count=len(state.point.dense) + max(state.id_count - shrinkage, 0.0),
             )
@@ -149,7 +150,7 @@ class _IdRound:
     def _advance(self, bound: GapBound) -> None:
         """Finish at the point that was just accepted, or step from it."""
         parent, state = self._parent, self._step.state
-        if len(self._sums.hessian):
+        if len(self._sums.dense_hessian):
             state = self._step.state = replace(state, progress=replace(state.progress, obstacle=bound.obstacle))
         progress = state.progress
         if bound.total <= ID_GAP_TOLERANCE:
@@ -199,6 +200,8 @@ class _IdRound:
             self._step.take_step(IdDecision(kind=StepKind.NONE))
             return
         length = min(max(-slope / max(2 * (objective - accepted - slope), 1e-300), 0.1), 0.5)
+        dense = replace(self._parent.dense, rejected_step_count=self._parent.dense.rejected_step_count + 1)
+        self._step.state = replace(self._step.state, dense=dense)
         self._step.take_step(IdDecision(kind=StepKind.BACKTRACK, length=length))
         self._plan_round("a shorter step, because the last did not lower the objective", needs_coarse_hessian=True)
 

@@ -35,6 +35,15 @@ class IdBlock:
         offsets = np.empty(0, np.int64) if self.offsets is None else self.offsets
         return self.slots, offsets, np.empty(0, np.float32) if self.values is None else self.values
 
+    def take_rows(self, rows: np.ndarray) -> "IdBlock":
+        if self.offsets is None:
+            return IdBlock(self.dictionary, self.slots.take(rows))
+        lengths = self.offsets[rows + 1] - self.offsets[rows]
+        offsets = np.append(0, np.cumsum(lengths))
+        entries = np.repeat(self.offsets[rows] - offsets[:-1], lengths) + np.arange(offsets[-1])
+        values = None if self.values is None else self.values[entries]
+        return IdBlock(self.dictionary, self.slots[entries], offsets, values)
+
     def slice_rows(self, start: int, stop: int) -> "IdBlock":
         if self.offsets is None:
             return IdBlock(self.dictionary, self.slots[start:stop])

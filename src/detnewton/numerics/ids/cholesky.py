@@ -11,7 +11,7 @@ _MIN_ROWS_PER_THREAD = 256
 
 def pack_upper(matrix: np.ndarray) -> np.ndarray:
     """Return the upper triangle, row by row. Unlike `pack_symmetric`, it caches no mask, because sizes vary."""
-    return np.concatenate([row[index:] for index, row in enumerate(matrix)])
+    return np.concatenate([np.zeros(0), *(row[index:] for index, row in enumerate(matrix))])
 
 
 def unpack_upper(packed: np.ndarray, dimension: int) -> np.ndarray:

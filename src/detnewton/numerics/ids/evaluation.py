@@ -41,10 +41,10 @@ class EvaluatedSlice(RowSlice):
 
 
 def gather_panel(
-    block: RowBlock, first_row: int, factors: np.ndarray, multipliers: np.ndarray, addends: np.ndarray
+    block: RowBlock, rows: np.ndarray, factors: np.ndarray, multipliers: np.ndarray, addends: np.ndarray
 ) -> np.ndarray:
-    """Return consecutive rows in a basis, with a final 1, times `factors`, as the columns of a float64 matrix."""
-    rows, panel = np.arange(first_row, first_row + len(factors)), np.empty((len(multipliers) + 1, len(factors)))
+    """Return the increasing `rows` in a basis, with a final 1, times `factors`, as the columns of a float64 matrix."""
+    panel = np.empty((len(multipliers) + 1, len(factors)))
     call_kernel("gather_rows", block.tiles, rows, factors, multipliers, addends, panel)
     panel[-1] = factors
     if len(columns := block.error_columns):

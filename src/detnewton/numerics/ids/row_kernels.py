@@ -76,6 +76,17 @@ def _evaluate_losses(
 
 
 @compile_kernel()
+def add_squared_norms(tiles: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray) -> None:
+    """Add the square of each `multipliers[j] * cell + addends[j]` to its row's entry."""
+    for t in range(len(tiles)):
+        for j in range(len(multipliers)):
+            cells, sums, multiplier, addend = tiles[t, j], norms[t * tiles.shape[2] :], multipliers[j], addends[j]
+            for i in range(len(cells)):
+                value = multiplier * cells[i] + addend
+                sums[i] += value * value
+
+
+@compile_kernel()
 def prefetch_item(table: np.ndarray, indices: np.ndarray, position: int) -> None:
     """Prefetch `table[indices[p]]` for a position `p` that the caller's loop will soon reach."""
     index = indices[np.uint64(min(position + _PREFETCH_DISTANCE, len(indices) - 1))]
