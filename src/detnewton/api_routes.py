@@ -14,6 +14,8 @@ from detnewton.api import (
     Health,
     ModelDeleted,
     PreloadRequest,
+    PruneReport,
+    PruneRequest,
     RetrainCreated,
     RetrainList,
     RetrainRequest,
@@ -71,6 +73,12 @@ class ModelQuery(VersionQuery, frozen=True):
     model: ModelName = DEFAULT_MODEL
 
 
+class PublishedModelQuery(ModelQuery, frozen=True):
+    allow_unconfirmed: Annotated[
+        bool, Meta(description="Without a quorum, answer with the last known model and `X-Detnewton-Unconfirmed`.")
+    ] = False
+
+
 class NumberedModelQuery(VersionQuery, frozen=True):
     model: Annotated[ModelName, Meta(description="Answer 404 if the version is another model's.")] | None = None
 
@@ -95,7 +103,7 @@ class VersionListQuery(msgspec.Struct, frozen=True):
 
 
 class Route(msgspec.Struct, frozen=True):
-    """One operation. In `path`, `{version}` is a positive integer and `{id}` a retrain id."""
+    """One operation. In `path`, `{version}` is a positive integer, `{id}` a retrain id and `{digest}` a SHA-256."""
 
     operation: str
     method: str
@@ -103,7 +111,7 @@ class Route(msgspec.Struct, frozen=True):
     access: Access
     summary: str
     response_type: type | None
-    """The JSON body of status 200; None for plain text."""
+    """The JSON body of status 200; None for plain text, and `bytes` for a file."""
     request_type: type | None = None
     query_type: type = NoQuery
 
@@ -123,7 +131,8 @@ ROUTES = (
     Route("list_versions", "GET", "/v1/models", Access.READER,
           "List one model's versions", VersionList, query_type=VersionListQuery),
     Route("get_published_model", "GET", "/v1/models/published", Access.READER,
-          "Get or long-poll the model in service; 204 if none is above `after`", Model, query_type=ModelQuery),
+          "Get or long-poll the model in service; 204 if none is above `after`",
+          Model, query_type=PublishedModelQuery),
     Route("get_latest_model", "GET", "/v1/models/latest", Access.READER,
           "Get or long-poll the newest round's model; 204 if none is above `after`", Model, query_type=ModelQuery),
     Route("revert_model", "POST", "/v1/models/revert", Access.OPERATOR,
@@ -136,6 +145,10 @@ ROUTES = (
           "Delete a model's channels, retrains and schedule", ModelDeleted, query_type=ModelDeletionQuery),
     Route("get_model", "GET", "/v1/models/{version}", Access.READER,
           "Get one version's model", Model, query_type=NumberedModelQuery),
+    Route("get_coefficients", "GET", "/v1/coefficients/{digest}", Access.READER,
+          "Get the coefficient file of an id model; it never changes", bytes),
+    Route("prune_coefficients", "POST", "/v1/models/prune", Access.OPERATOR,
+          "Remove the coefficient files of old id models", PruneReport, PruneRequest, WriteQuery),
     Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
           "Get the summary of the round that produced a version", RoundSummary),
     Route("get_schedule", "GET", "/v1/schedule", Access.READER,

@@ -5,9 +5,9 @@ import logging
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
@@ -17,12 +17,16 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.id_optimizer.task import IdTask
+from detnewton.id_optimizer.worker_step import IdWorkerStep
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.fingerprints import CopyVerification, ManifestVerification
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.corrections import attach_id_files
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
@@ -63,6 +67,8 @@ class SplitHost:
         self._hessians: _HessianCache = (
             previous._hessians if previous and is_same_retrain else _HessianCache(self._create_step())
         )
+        self._idle_id_steps: list[IdWorkerStep] = []
+        """At most one, for its caches. A part takes it while it runs."""
 
     @property
     def has_failures(self) -> bool:
@@ -89,7 +95,8 @@ class SplitHost:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_own_source, splits), -len(splits)))
-        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
+        names, encoding = plan_encoding(names, settings)
+        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names)), encoding))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 
@@ -101,9 +108,10 @@ class SplitHost:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        corrections = attach_id_files(columns.corrections, request.vectors)
         for index, split in splits.items():
             try:
-                sources[index] = self._build_source(split)._replace(corrections=columns.corrections)
+                sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
@@ -209,6 +217,8 @@ class SplitHost:
 
         cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
         try:
+            if request.id_task:
+                return self._evaluate_ids(scan, request, row_count, chunks, is_supplement=source is None)
             task = decode_value(request.task, RoundTask)
             if source is None:
                 result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
@@ -224,6 +234,18 @@ class SplitHost:
             return PartResult(scan.indices, *result)
         finally:
             self._pipeline.stop_scan(scan)
+
+    def _evaluate_ids(
+        self, scan: Scan, request: RoundRequest, row_count: int, chunks: Iterable[WeightedRows], is_supplement: bool
+    ) -> PartResult:
+        try:
+            step = self._idle_id_steps.pop()
+        except IndexError:
+            step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
+        task, needs_memory = decode_value(request.id_task, IdTask), partial(self._pipeline.is_streaming, scan)
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
+        self._idle_id_steps = [step]
+        return PartResult(scan.indices, contribution, id_sums=id_sums)
 
 
 _HessianSource = tuple[int, dict[int, Split], bytes]

@@ -21,6 +21,10 @@ def check_entry(entry: Entry, parent: Entry | None, read_entry: Callable[[int], 
     except msgspec.DecodeError as error:
         raise AuditError(f"version {entry.version}: the model or the summary is malformed: {error}") from error
     check_equal(entry.version, "the model's version", model.version, entry.version)
+    if not entry.is_placeholder:
+        check_equal(entry.version, "is_checkpoint", entry.is_checkpoint, bool(model.id_fields and not model.ids))
+        expected_digest = model.ids.sha256 if model.ids else None
+        check_equal(entry.version, "the coefficient file", entry.coefficient_digest, expected_digest)
     if entry.source_version is None and summary is not None and entry.record_digest is not None:
         _check_summary(entry.version, summary)
         check_equal(entry.version, "is_renewal", entry.is_renewal, summary.kind is RoundKind.RENEWAL)
@@ -46,12 +50,16 @@ def _check_summary(version: int, summary: RoundSummary) -> None:
 def _check_round(entry: Entry, parent: Entry | None) -> None:
     check_equal(entry.version, "the checkpoint's version", entry.checkpoint and entry.checkpoint.version, entry.version)
     outcome_state = entry.outcome.state if entry.outcome else None
+    if entry.is_checkpoint:
+        check_equal(entry.version, "the outcome of a checkpoint", outcome_state, None)
     if outcome_state not in (None, RetrainState.FAILED):
         check_equal(entry.version, "is_candidate", entry.is_candidate, outcome_state is RetrainState.CANDIDATE)
     if entry.is_renewal:
         _check_models(entry, parent, published_checkpoint=entry.checkpoint)
     elif entry.is_candidate:
         _check_models(entry, parent, candidate_checkpoint=entry.checkpoint)
+    elif entry.is_checkpoint:
+        _check_models(entry, parent, checkpoint=entry.checkpoint)
     elif outcome_state is RetrainState.PUBLISHED:
         _check_publication(entry, parent, checkpoint=entry.checkpoint, published_checkpoint=entry.checkpoint)
     else:
