@@ -16,6 +16,7 @@ from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
+from detnewton.objective.id_fields import divide_columns
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern
 
 THREADS_PER_WORKER = 2
@@ -73,10 +74,13 @@ def prepare_source(
 
 
 def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:
-    """Threads start sooner than processes, but contend for the GIL while they load."""
+    """Threads start sooner than processes, but contend for the GIL while they load. They also share id vectors."""
     feature_count = 0
     with contextlib.suppress(DetnewtonError):  # The retrain reports an invalid file.
-        feature_count = len(read_feature_names(files[0], settings)[0])
+        names, id_fields = divide_columns(read_feature_names(files[0], settings)[0], settings)
+        if id_fields:
+            return 1
+        feature_count = len(names)
     minimum_bytes = max(MINIMUM_BYTES_PER_WORKER, 4 * MINIMUM_ROWS_PER_FEATURE * feature_count**2)
     return max(1, min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes))
 
