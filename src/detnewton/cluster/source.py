@@ -16,8 +16,8 @@ from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
-from detnewton.objective.id_fields import divide_columns
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern
+from detnewton.objective.id_fields import divide_columns
 
 THREADS_PER_WORKER = 2
 MINIMUM_BYTES_PER_WORKER = 32 * 2**20
