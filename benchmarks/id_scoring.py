@@ -1,4 +1,4 @@
-"""Times `Model.predict_proba` on a memory-mapped model with 26 id fields. Every call scores other, uniformly drawn ids.
+"""Times `Model.predict_proba` on a memory-mapped model with 26 id fields. Every call scores other rows.
 
 python -m benchmarks.id_scoring DIRECTORY
 """
@@ -54,12 +54,14 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--ids", type=int, default=2**24)
     parser.add_argument("--rows", type=int, default=200)
+    parser.add_argument("--uniform", action="store_true", help="draw ids uniformly, not with Zipf frequencies")
     parser.add_argument("--calls", type=int, default=500)
     arguments, generator = parser.parse_args(), np.random.default_rng(0)
     ids_per_field, path = arguments.ids // len(FIELD_NAMES), arguments.directory / "model.json"
 
     def draw_table():
-        ranks = generator.integers(ids_per_field, size=(len(FIELD_NAMES), arguments.rows))
+        draws = generator.random((len(FIELD_NAMES), arguments.rows))
+        ranks = ids_per_field * draws if arguments.uniform else ids_per_field**draws
         ids = {name: build_ids(index, ranks[index]) for index, name in enumerate(FIELD_NAMES)}
         return pa.table({name: generator.normal(size=arguments.rows) for name in FEATURE_NAMES} | ids)
 

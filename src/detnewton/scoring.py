@@ -162,6 +162,8 @@ def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", terms: Sequence[Te
     columns = id_scorer.convert_columns(values)
     row_count = columns[0].row_count if products is None else len(products)
     for column, entries in zip(values, columns, strict=True):
+        if is_single_row and entries.offsets is not None and column in id_scorer.scalar_columns:
+            raise InputError(f"column {column.name!r} has a list beside scalars, but had one id in each training row")
         if entries.row_count != row_count:
             raise InputError(f"column {column.name!r} must have {row_count} rows, got {entries.row_count}")
     margins = id_scorer.compute_margins(columns)

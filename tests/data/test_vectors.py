@@ -97,7 +97,7 @@ def test_file_without_rows_has_the_features_of_the_files_beside_it(tmp_path):
         (pa.array([None, [1, 2]]), r"'v\[0\]', row 1: the cell is null"),
         (pa.array([encode_dense([1]), None], SPARK_TYPE), r"'v\[0\]', row 2: the cell is null"),
         (pa.array([[], [1]]), "must hold vectors of 1 to 4096 elements"),
-        (pa.array([{"type": 0, "size": 2**24, "indices": [], "values": []}], SPARK_TYPE), "1 to 4096 elements"),
+        (pa.array([[0.5] * 4097]), "1 to 4096 elements"),
         (pa.array([{"type": 0, "size": 2, "indices": [2], "values": [1]}], SPARK_TYPE), "between 0 and 1"),
         (pa.array([{"type": 0, "size": 2, "indices": [1, 1], "values": [1, 2]}], SPARK_TYPE), "increase strictly"),
         (pa.array([{"type": 0, "size": 2, "indices": [1], "values": [1, 2]}], SPARK_TYPE), "does not match"),

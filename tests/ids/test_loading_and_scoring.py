@@ -13,6 +13,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from scipy import sparse
 
 from detnewton import InputError, Model
 from detnewton.data.chunks import summarize_split
@@ -147,6 +148,21 @@ def test_invalid_id_columns_are_refused(tmp_path, column, options, message):
         load_chunks(path, DataSettings(**options))
 
 
+def test_a_sparse_matrix_is_a_column_of_vectors(tmp_path):
+    table = pa.table({"label": [0, 1], "hashed": build_vectors(indices=[1, 2], values=[0.5, 3])})
+    model, margins = build_random_model(*load_chunks(write_table(table, tmp_path / "a.parquet"), DataSettings()))
+    matrix = sparse.csr_array(([1, 0.5, 3], [2, 1, 2], [0, 1, 3]), (2, VECTOR_LENGTH))
+    np.testing.assert_allclose(model.compute_margins({"hashed": matrix}), margins)
+    with pytest.raises(InputError, match="has 5000 elements"):
+        model.compute_margins({"hashed": matrix[:, :5000]})
+
+
+def test_scalars_beside_columns_are_refused(trained):
+    for rows in TABLE[:2].to_pydict() | {"site": "ab"}, TABLE.to_pylist()[0] | {"site": ["a", "b"]}:
+        with pytest.raises(InputError, match="column 'site'"):
+            trained[0].compute_margins(rows)
+
+
 def test_csv_ids_in_another_encoding_are_refused(tmp_path):
     (path := tmp_path / "a.csv").write_bytes("label,a\n0,x\n1,Zürich\n".encode("cp1252"))
     with pytest.raises(InputError, match=r"row 2: .* is not UTF-8"):
@@ -179,7 +195,7 @@ def test_invalid_settings_are_refused_by_name(options):
         msgspec.convert({"ids": ["a"], **options}, TrainingSettings)
 
 
-def test_bucket_edges_are_quantiles_that_later_retrains_keep(trained):
+def test_bucket_edges_are_quantiles_that_later_retrains_keep_while_they_fit(trained):
     values, whole, parts = 1.7e9 + np.random.default_rng(0).exponential(size=20_000), SampleSum(), SampleSum()
     whole.add_values("price", values, 0, 1)
     for start in 15_000, 0, 5000, 10_000:
@@ -187,7 +203,9 @@ def test_bucket_edges_are_quantiles_that_later_retrains_keep(trained):
     assert whole.samples == parts.samples
     shares = np.bincount(np.searchsorted(choose_edges(whole.samples["price"]), values)) / len(values)
     assert len(shares) == 32 and shares.min() > 0.5 / 32 and shares.max() < 2 / 32
-    assert assign_edges(trained[0].id_fields, whole.samples, trained[0].encoding) == trained[0].id_fields
+    (shifted := SampleSum()).add_values("price", TABLE["price"].to_numpy() + 1, 0, 1)
+    assert assign_edges(trained[0].id_fields, shifted.samples, trained[0].encoding) == trained[0].id_fields
+    assert assign_edges(trained[0].id_fields, whole.samples, trained[0].encoding) != trained[0].id_fields
     narrow = TABLE.set_column(1, "price", TABLE["price"].cast(pa.float32()))
     np.testing.assert_allclose(trained[0].compute_margins(narrow), trained[1], atol=1e-12)
 

@@ -13,7 +13,7 @@ from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.ids.arrow_cells import is_id_type
-from detnewton.objective.column_patterns import format_names, match_patterns
+from detnewton.objective.column_patterns import format_names, match_names, match_patterns
 from detnewton.objective.encoding import IdColumn, list_id_columns
 from detnewton.objective.id_fields import divide_columns
 from detnewton.scoring import parse_element_name
@@ -34,7 +34,10 @@ def get_role_columns(settings: DataSettings) -> list[str]:
 
 
 def select_features(table: TableFile, settings: DataSettings) -> list[str]:
-    """Return the input columns in file order, after checking their types. Without an encoding, each is a feature."""
+    """Return the input columns in file order, after checking their types. Without an encoding, each is a feature.
+
+    A column of sparse vectors has its `IdColumn.selected_name`.
+    """
     names = list_selected_columns(table, settings)
     dense_names, id_fields = divide_columns(names, settings)
     if len(dense_names) > MAX_FEATURE_COUNT:
@@ -66,7 +69,9 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     names = [name for name in names if name not in excluded]
     if not names:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
-    return [IdColumn(name, vector_length=table.sparse_lengths.get(name, 0)).selected_name for name in names]
+    id_names = {name for pattern in settings.ids or () for name in match_names(names, pattern)}
+    list_names = {field.name for field in table.schema if pa.types.is_nested(field.type)} & id_names if id_names else ()
+    return [IdColumn(name, None, table.sparse_lengths.get(name, 0), name in list_names).selected_name for name in names]
 
 
 def check_id_columns(table: TableFile, columns: Iterable[IdColumn]) -> None:

@@ -33,7 +33,7 @@ from detnewton.objective.column_patterns import format_names
 from detnewton.objective.id_fields import divide_columns
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "
-_IDS_HINT = ". For a column with many distinct values, use --ids in place of --categorical"
+_IDS_HINT = " (--ids suits columns with many distinct values, and lists of ids)"
 _MAX_MARKER_SHARE = 0.1
 """Of a numeric column's distinct cells."""
 
@@ -83,7 +83,7 @@ def _add_advice(
     if not groups:
         return message
     arguments = " ".join(_format_option(option, names, settings) for option, names in groups.items())
-    hint = _IDS_HINT * ("categorical" in groups)
+    hint = _IDS_HINT * (groups.keys() != {"missing"})
     for format_list in (repr, format_names):
         findings = "; ".join(f"{_DESCRIPTIONS[option]} {format_list(names)}" for option, names in groups.items())
         result = (

@@ -15,6 +15,8 @@ from detnewton.objective.encoder import restore_float_type
 from detnewton.objective.encoding import CategoryType
 
 LIST_TYPES = list, tuple, set, frozenset, np.ndarray
+_CELL_TYPES = str, bytes, set, frozenset, dict
+"""They are iterable, but are no columns."""
 _SEPARATOR = "\n"
 
 
@@ -58,6 +60,8 @@ def convert_cells(values: Any) -> IdCells:
         return _convert_objects(values)
     if isinstance(values, np.ndarray):
         return _convert_array(values)
+    if isinstance(values, _CELL_TYPES):
+        raise TypeError(f"expected a cell for each row, got one {type(values).__name__}")
     if (arrow_values := find_arrow_array(values)) is not None:
         from detnewton.ids.arrow_cells import convert_arrow_cells
 

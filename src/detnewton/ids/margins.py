@@ -21,6 +21,7 @@ class IdScorer:
         self.fields, self.columns = fields, list_id_columns(fields)
         self.terms = [NumericTerm(column.name, 0.0) for column in self.columns]
         """They select `columns` from a table."""
+        self.scalar_columns = {IdColumn(field.name) for field in fields}.intersection(self.columns)
         self._coefficients = coefficients
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
 

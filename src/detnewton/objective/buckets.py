@@ -40,16 +40,24 @@ def choose_edges(sample: bytes) -> tuple[float, ...]:
     return tuple((values[:-1] + _EDGE_POSITION * np.diff(values))[np.diff(buckets) > 0].tolist())
 
 
+def _compute_entropy(sample: bytes, edges: Sequence[float]) -> float:
+    buckets = np.searchsorted(edges, np.frombuffer(sample, np.complex128).imag, "right")
+    shares = np.unique(buckets, return_counts=True)[1] / max(len(buckets), 1)
+    return float(-shares @ np.log(shares))
+
+
 def assign_edges(
     fields: Sequence[IdField], samples: Mapping[str, bytes], previous_encoding: Encoding | None
 ) -> tuple[IdField, ...]:
-    """A column keeps its previous edges, because a change reloads cached rows and invalidates its coefficients."""
+    """A column keeps its previous edges while they have half the entropy of new ones: a change reloads cached rows."""
     previous_columns = list_id_columns(previous_encoding.id_fields or ()) if previous_encoding else []
     previous_edges = {column.name: column.edges for column in previous_columns}
 
     def assign_column(column: IdColumn) -> IdColumn:
         if column.edges is None:
             return column
-        return replace(column, edges=previous_edges.get(column.name) or choose_edges(samples.get(column.name, b"")))
+        edges, previous = choose_edges(sample := samples.get(column.name, b"")), previous_edges.get(column.name)
+        is_kept = previous and 2 * _compute_entropy(sample, previous) >= _compute_entropy(sample, edges)
+        return replace(column, edges=previous if is_kept else edges)
 
     return tuple(replace(field, columns=tuple(map(assign_column, field.columns))) for field in fields)

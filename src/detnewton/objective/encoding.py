@@ -68,11 +68,13 @@ class IdColumn(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True)
     """If set, the cells are numbers, and the id is the count of the edges that do not exceed the cell."""
     vector_length: int = 0
     """If set, the cells are sparse vectors. Each index is an id, whose coefficient is multiplied by the element."""
+    is_list: bool = False
+    """The setting `ids` names it, and it has a list type."""
 
     @property
     def selected_name(self) -> str:
-        """Its entry among a snapshot's selected columns, which like `NAME[i]` shows the length of a vector."""
-        return f"{self.name}[:{self.vector_length}]" if self.vector_length else self.name
+        """Its entry among a snapshot's selected columns, which like `NAME[i]` shows the shape of its cells."""
+        return f"{self.name}[:{self.vector_length or '*'}]" if self.vector_length or self.is_list else self.name
 
 
 class IdField(msgspec.Struct, frozen=True):

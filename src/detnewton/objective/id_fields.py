@@ -11,14 +11,16 @@ from detnewton.formats.settings import DataSettings
 from detnewton.objective.column_patterns import format_names, match_patterns
 from detnewton.objective.encoding import Encoding, IdColumn, IdField, InputColumn
 
-_SPARSE_VECTOR_NAME = re.compile(r"(.+)\[:([1-9][0-9]{3,})\]", re.DOTALL)
+_NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
 
 
 def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[list[str], tuple[IdField, ...]]:
     """Return the columns of the dense features, and the id fields by name. The edges of buckets are still empty."""
-    matches = filter(None, map(_SPARSE_VECTOR_NAME.fullmatch, selected_names))
-    columns = {match[0]: IdColumn(match[1], vector_length=int(match[2])) for match in matches}
+    matches = filter(None, map(_NESTED_NAME.fullmatch, selected_names))
+    columns = {
+        match[0]: IdColumn(match[1], vector_length=int(match[2] or 0), is_list=not match[2]) for match in matches
+    }
     stored_names = [columns[name].name if name in columns else name for name in selected_names]
     id_names = match_patterns(stored_names, settings.ids or (), "ids").intersection(selected_names)
     columns |= {name: IdColumn(name) for name in id_names}
