@@ -18,6 +18,8 @@ _SUM_ROUNDING = 1e-13
 """The allowance for a dense float64 sum, relative to the sum of its terms' magnitudes. It includes the 48-bit cells."""
 _CELL_ROUNDOFF_COUNT = 32
 _MAX_MARGIN_CHANGE = 0.5
+_DAMPINGS = 0.0, 1e2, 1e5
+"""Of the dense Newton step, in multiples of the Hessian's rounding allowance. Each gives a valid bound."""
 
 
 class GapBound(NamedTuple):
@@ -58,32 +60,35 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
     if not len(sums.dense_hessian):
         return bound
     hessian = unpack_symmetric(sums.dense_hessian, len(accepted.point.dense))
-    corrections = [_correct_dense_gradient(state, hessian, is_damped) for is_damped in (False, True)]
-    gap = min(
-        item.gap + np.square(gradient_norm + math.sqrt(sums.trace) * item.decrement) / (2 * id_l2)
-        for item in corrections
-    )
+    for damping in _DAMPINGS:
+        correction = _correct_dense_gradient(state, hessian, sums.extremes, damping)
+        id_residual = gradient_norm + math.sqrt(sums.trace) * correction.decrement
+        gap = correction.gap + id_residual * id_residual / (2 * id_l2)
+        if gap < ID_GAP_TOLERANCE * objective or (bound.id_part > ID_GAP_TOLERANCE and gap < objective):
+            break
     scoring_error, largest_column = _bound_scoring_error(state, squared_norm)
     gap += scoring_error + _bound_rounding_loss(state, head_gradient)
     obstacle, names = "", [*state.dense.feature_names, "intercept"]
     if scoring_error > ID_GAP_TOLERANCE * objective / 2:
         obstacle = f"column {names[largest_column]!r} has terms too large to score in float64; subtract its offset"
-    elif min(item.gap for item in corrections) > ID_GAP_TOLERANCE * objective > bound.id_part * objective:
+    elif correction.gap > ID_GAP_TOLERANCE * objective > bound.id_part * objective:
         obstacle = (
-            f"column {names[corrections[1].column]!r} has extreme values, separates the labels or equals a combination "
+            f"column {names[correction.column]!r} has extreme values, separates the labels or equals a combination "
             f"of other columns, and l2 = {state.dense.settings.l2} is too small at its scale; clip or remove it, raise "
             "l2, or set standardize"
         )
     return bound._replace(total=float(gap / (objective - gap)) if gap < objective else math.inf, obstacle=obstacle)
 
 
-def _correct_dense_gradient(state: IdState, hessian: np.ndarray, is_damped: bool) -> _DenseCorrection:
+def _correct_dense_gradient(
+    state: IdState, hessian: np.ndarray, extremes: np.ndarray, damping: float
+) -> _DenseCorrection:
     """Bound the move of the dual point along the dense Newton step. Damping it tolerates collinear columns."""
     frame, moments = state.dense.frame, state.dense.moments
     assert frame and moments
     basis, penalties, transform = frame.basis, compute_basis_penalties(state), frame.basis.build_transform()
     allowances = _SUM_ROUNDING * len(hessian) * np.diag(hessian)
-    dampings = 4 * allowances * (is_damped & (penalties > 0))
+    dampings = damping * allowances * (penalties > 0)
     floor = hessian + np.diag(penalties + dampings - allowances)
     try:
         inverse_factor = solve_lower(np.linalg.cholesky(floor), np.eye(len(floor)))
@@ -98,7 +103,6 @@ def _correct_dense_gradient(state: IdState, hessian: np.ndarray, is_damped: bool
         np.linalg.norm(inverse_factor @ (transform @ state.history[-1].gradient.dense))
         + _SUM_ROUNDING * deviations @ (np.abs(transform) @ magnitudes)
     )
-    extremes = np.maximum(moments.maxima - basis.centers, basis.centers - moments.minima) / basis.scales
     margin_change = decrement * float(deviations @ np.append(extremes, 1.0))
     column = int(np.append(deviations[:-1] * extremes, 0.0).argmax())
     if not margin_change <= _MAX_MARGIN_CHANGE:

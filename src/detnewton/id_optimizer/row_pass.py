@@ -57,7 +57,9 @@ class RowPass:
         task, fields, thread_count = self._task, range(self._task.field_count), self._thread_count
         gradients, head_gradients = zip(*map_in_threads(self._sum_gradient, fields, thread_count), strict=True)
         exact_sums = np.zeros(count_hessian_values(task.dense.dimension) * task.needs_dense_hessian + 1)
+        extremes = np.zeros((task.dense.dimension - 1) * task.needs_dense_hessian)
         if task.needs_dense_hessian:
+            extremes = reduce(np.maximum, map_in_threads(self._measure_extremes, self._slices, thread_count), extremes)
             reduce(iadd, map_in_threads(self._sum_exact_curvature, self._slices, thread_count), exact_sums)
         dropped = map_in_threads(_count_dropped_rows, self._groups if task.counts_dropped_rows else (), thread_count)
         return IdSums(
@@ -68,6 +70,7 @@ class RowPass:
             regression_sums=list(map_in_threads(self._sum_regression, task.list_regressions(), thread_count)),
             coarse_hessian=self._sum_coarse_hessian(task.hierarchy) if task.hierarchy else np.zeros(0),
             dense_hessian=exact_sums[:-1],
+            extremes=extremes,
             trace=float(exact_sums[-1]),
             dropped_row_count=sum(dropped),
         )
@@ -129,6 +132,12 @@ class RowPass:
         panels = self._gather_panels(item, np.arange(len(curvatures)), curvatures)
         hessian = reduce(iadd, (panel @ panel.T for _, panel in panels))
         return np.append(pack_symmetric(hessian), _bound_squared_norms(item) @ curvatures)
+
+    def _measure_extremes(self, member: tuple[EvaluatedSlice, SliceGroup]) -> np.ndarray:
+        (item, _), extremes = member, np.zeros(len(self._basis.scales))
+        basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
+        call_kernel("measure_extremes", item.block.tiles, *basis_map, item.curvatures, extremes.view(np.int64))
+        return extremes
 
     def _sum_coarse_hessian(self, hierarchy: Hierarchy) -> np.ndarray:
         arrays = HierarchyArrays.from_store(hierarchy, self._layout.field_sizes, self._store)

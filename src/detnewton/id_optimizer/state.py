@@ -10,6 +10,8 @@ from msgspec.structs import astuple
 
 from detnewton.optimizer.state import OptimizerState
 
+INITIAL_MAX_CHANGE = 0.5
+
 
 class StoredIds(msgspec.Struct, frozen=True, array_like=True):
     """The id coefficients of another model, for the fields of this retrain."""
@@ -123,7 +125,7 @@ class IdDecision(msgspec.Struct, frozen=True, kw_only=True):
     pair_count: int = 0
     length: float = 0.0
     intercept_shift: float = 0.0
-    max_change: float = 0.5
+    max_change: float = INITIAL_MAX_CHANGE
     """Of an id coefficient."""
 
 

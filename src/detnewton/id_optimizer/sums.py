@@ -34,6 +34,8 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The packed upper triangle: the dense columns in the basis, the intercept, then the coarse columns."""
     dense_hessian: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
     """The same without the coarse columns, but of every row."""
+    extremes: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """Not a sum: each dense column's largest magnitude in the basis, among the rows that add to `dense_hessian`."""
     trace: float = 0.0
     """Of the ids' Hessian, if there is a `dense_hessian`."""
     dropped_row_count: int = 0
@@ -61,6 +63,7 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         coarse_dimension = task.dense.dimension + task.hierarchy.column_count if task.hierarchy else 0
         expected_arrays = [
             (self.head_gradient, head_count),
+            (self.extremes, (task.dense.dimension - 1) * task.needs_dense_hessian),
             (self.coarse_hessian, count_hessian_values(coarse_dimension)),
             (self.dense_hessian, count_hessian_values(task.dense.dimension) * task.needs_dense_hessian),
         ]
@@ -104,6 +107,7 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
         regression_sums=add_lists(add_sparse_sums, [part.regression_sums for part in parts]),
         coarse_hessian=hessian,
         dense_hessian=sum_rows(np.array([part.dense_hessian for part in parts])),
+        extremes=np.max([part.extremes for part in parts], axis=0),
         trace=math.fsum(part.trace for part in parts),
         dropped_row_count=sum(part.dropped_row_count for part in parts),
     )

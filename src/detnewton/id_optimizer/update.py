@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
 from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap
-from detnewton.id_optimizer.state import IdDecision, IdState, StepKind
+from detnewton.id_optimizer.state import INITIAL_MAX_CHANGE, IdDecision, IdState, StepKind
 from detnewton.id_optimizer.step import IdStep
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import Vectors, VectorStore
@@ -28,6 +28,8 @@ _OBJECTIVE_RESOLUTION = 1e-11
 _REBUILD_DECREASE = 1e-3
 """A step that is predicted to lower the objective by this share changes the curvatures enough for a rebuild."""
 _MAX_PRECONDITIONER_AGE = 12
+_UNDERSHOOT_SLOPE_RATIO = 0.3
+"""A Newton step leaves 1/e of the slope where the curvature vanishes exponentially, and none on a parabola."""
 _MAX_TAIL_SHARE = 0.6
 """A coarse step follows once the ids outside the heads account for at most this share of the tolerance."""
 _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
@@ -107,7 +109,7 @@ class _IdRound:
     def _is_lower(self, objective: float) -> bool:
         accepted = self._parent.progress.objective
         if abs(objective - accepted) <= _OBJECTIVE_RESOLUTION * accepted:
-            return sum(self._get_slopes()) < 0
+            return sum(self._get_slopes()) <= 0
         return objective < accepted
 
     def _start(self, is_warm: bool, reason: str) -> None:
@@ -157,6 +159,8 @@ class _IdRound:
             self._gap_bound, self._gap_estimate, self._failure = bound.total, bound.total, None
         elif progress.objective <= MIN_OBJECTIVE:
             self._failure = "not converged: the data is separable and the loss tends to 0"
+        elif bound.obstacle and parent.decision.kind is StepKind.BACKTRACK and parent.decision.length == 0:
+            self._failure = "not converged: no step lowers the objective"
         if self._gap_bound is not None or self._failure:
             self._step.take_step(IdDecision(kind=StepKind.NONE, is_accepted=True))
             return
@@ -164,6 +168,8 @@ class _IdRound:
         pair_count = min(len(parent.history), _MAX_PAIR_COUNT)
         if has_moved_far or not self._step.candidate.curvatures[-1] > 0:
             pair_count = 0
+        start_slope, end_slope = self._get_slopes() if parent.history else (0.0, 0.0)
+        has_undershot = end_slope < _UNDERSHOOT_SLOPE_RATIO * start_slope
         is_tail_small = bound.tail_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE
         kind = StepKind.COARSE if is_tail_small and parent.decision.kind is not StepKind.COARSE else StepKind.FULL
         step = self._step.compute_direction(kind, pair_count)
@@ -177,6 +183,7 @@ class _IdRound:
             is_accepted=True,
             pair_count=pair_count,
             length=length,
+            max_change=max(INITIAL_MAX_CHANGE, parent.decision.max_change * (2 if has_undershot else 0.5)),
             intercept_shift=length**2 * variance * (compute_click_rate(state.dense.moments) - 0.5),
         )
         self._step.take_step(decision, step)
@@ -184,6 +191,7 @@ class _IdRound:
         assert state.preconditioner
         needs_rebuild = (
             self._gap_estimate > _REBUILD_DECREASE
+            or (has_undershot and bool(progress.obstacle))
             or state.preconditioner.hierarchy != state.hierarchy
             or self._round_number - progress.build_round >= _MAX_PRECONDITIONER_AGE
         )
@@ -194,16 +202,17 @@ class _IdRound:
     def _backtrack(self, objective: float) -> None:
         """Move to the minimum of the parabola through the accepted point, its slope, and the rejected point."""
         accepted, (slope, _) = self._parent.progress.objective, self._get_slopes()
-        if not self._failure and abs(slope) < _MIN_PREDICTED_DECREASE * accepted:
-            self._failure = "not converged: no step lowers the objective"
         if self._failure:
             self._step.take_step(IdDecision(kind=StepKind.NONE))
             return
         length = min(max(-slope / max(2 * (objective - accepted - slope), 1e-300), 0.1), 0.5)
+        if -slope < _MIN_PREDICTED_DECREASE * accepted:
+            length = 0.0  # The next round rebuilds the preconditioner at the accepted point, and checks that point.
         dense = replace(self._parent.dense, rejected_step_count=self._parent.dense.rejected_step_count + 1)
         self._step.state = replace(self._step.state, dense=dense)
         self._step.take_step(IdDecision(kind=StepKind.BACKTRACK, length=length))
-        self._plan_round("a shorter step, because the last did not lower the objective", needs_coarse_hessian=True)
+        reason = "a shorter step, because the last did not lower the objective"
+        self._plan_round(reason, needs_coarse_hessian=True, needs_dense_hessian=self._parent.needs_dense_hessian)
 
     def _plan_round(self, reason: str, *, needs_coarse_hessian: bool, needs_dense_hessian: bool = False) -> None:
         state = self._step.state
@@ -225,6 +234,8 @@ class _IdRound:
         point, failure = dense.accepted.coefficients if dense.accepted else state.point.dense, self._failure
         if failure:
             remedy = f"raise max_rounds, or id_l2 from {state.id_l2:.3g}"
+            if dense.settings.l2 == 0 and dense.feature_names:
+                remedy = f"with l2 = 0 a column may separate the labels; raise l2, or {remedy}"
             failure = f"{failure}: {state.progress.obstacle or remedy}"
         decision = Decision(candidate=0 if state.decision.is_accepted else None)
         update = Update(

@@ -87,6 +87,21 @@ def add_squared_norms(tiles: np.ndarray, multipliers: np.ndarray, addends: np.nd
 
 
 @compile_kernel()
+def measure_extremes(
+    tiles: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray
+) -> None:
+    """Set `extremes` to the bits of each mapped column's largest magnitude in a row of positive curvature."""
+    for t in range(len(tiles)):
+        for j in range(len(multipliers)):
+            cells, weights, largest = tiles[t, j], curvatures[t * tiles.shape[2] :], extremes[j]
+            for i in range(len(cells)):
+                # The second term covers the cell's rounding to float32.
+                magnitude = abs(multipliers[j] * cells[i] + addends[j]) + abs(multipliers[j] * cells[i]) * 2.0**-23
+                largest = max(largest, np.float64(magnitude if weights[i] > 0 else 0.0).view(np.int64))
+            extremes[j] = largest
+
+
+@compile_kernel()
 def prefetch_item(table: np.ndarray, indices: np.ndarray, position: int) -> None:
     """Prefetch `table[indices[p]]` for a position `p` that the caller's loop will soon reach."""
     index = indices[np.uint64(min(position + _PREFETCH_DISTANCE, len(indices) - 1))]
