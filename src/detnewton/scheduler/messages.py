@@ -56,7 +56,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
 
 class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
     files: dict[str, str]
-    """By path. A file that is neither here nor in `errors` is still being hashed."""
+    """By path. A file that is neither here nor in `errors` is still being hashed, or is verified by its loads."""
     fingerprint: str = ""
     file_count: int = 0
     """`fingerprint` is that of `file_count` files together, for a manifest that has none for each file."""
@@ -66,6 +66,10 @@ class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By path: why a file cannot be hashed. The worker keeps trying."""
     stalled_paths: list[str] = []
     """Those of `errors` whose read has not failed, and may still return."""
+    sequential_files: dict[str, str] = {}
+    """By path: the sequential fingerprints, for an authority that has such."""
+    footers: dict[str, str] = {}
+    """By path: the last region of the block list, for those of `Inventory.schema_paths` that are not in `files`."""
 
 
 class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
@@ -92,6 +96,14 @@ class TaskRole(enum.IntEnum):
     BACKUP = 3
     DEFERRED = 4
     """A primary split that a faster worker can back up. The worker first answers for those that are PRIMARY."""
+    RECALLED = 5
+    """A primary split that has a successor. The worker releases it, unless it has begun to evaluate it."""
+    PRELOAD = 6
+    """Another worker's split, of which this one is the successor. It loads it after its own, and sends nothing."""
+
+    @property
+    def is_primary(self) -> bool:
+        return self not in (TaskRole.BACKUP, TaskRole.PRELOAD)
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -105,13 +117,16 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age: int
     key: int
     split: Split | None
-    """None if the worker knows the split of `key`, and need not report a summary that it has reported before."""
+    """None if the worker knows the split of `key`, and need not report a summary that it has reported before.
+
+    Each `FileEntry.fingerprint` is the expected one, and may be followed by a space and a block list.
+    """
     fingerprint_digest: int = 0
     """`combine_fingerprints` of what the worker's copies must have, or 0 if it must read the root's files."""
 
 
 class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """A worker's tasks, in the order of loading. In a later request, the backups end and the others are PRIMARY."""
+    """A worker's tasks, in the order of loading. In a later request, backups end and primary splits are PRIMARY."""
 
     worker: str
     number: int
@@ -121,6 +136,8 @@ class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     tasks: list[Task]
     needs_step: bool = True
     """Otherwise all of its parts are supplements."""
+    expected_byte_count: int = 0
+    """An estimate of the window's file bytes of which it will be the primary: its own, and its share of the queue."""
 
 
 class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
@@ -153,8 +170,16 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     read_byte_count: int = 0
     """Read from storage under this assignment."""
     capacity: int = 0
+    needs_memory: bool = False
+    """Its rows do not fit, and the request `holds_rows`."""
     failures: dict[int, SplitFailure] = {}
     """By split index. A failure ends its attempt."""
+    unread_byte_counts: dict[int, Annotated[int, msgspec.Meta(ge=0)]] = {}
+    """By primary split that it has not loaded yet, in the order of loading: the file bytes that remain."""
+    released_splits: list[int] = []
+    """The RECALLED splits that are in none of its parts."""
+    is_leaving: bool = False
+    """It has received SIGTERM, and answers only until its notice period ends."""
 
 
 def compute_split_key(snapshot: str, split: Split) -> int:
