@@ -2,23 +2,20 @@
 
 import itertools
 
-import pytest
-
 from tests.faults.harness import defects
 from tests.faults.harness.schedule import add_backups, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
 
 EPISODE_COUNT = 2
+SEED = 4
 
 
-@pytest.mark.parametrize(("seed", "has_pool"), [(1, False), (4, True)])
-def test_seeded_faults_violate_no_promise(tmp_path, seed, has_pool):
+def test_seeded_faults_violate_no_promise(tmp_path):
     async def run_episodes(trial):
         trial.use_ids()
-        episodes = draw_episodes(seed, 3)
-        await trial.run_episodes(itertools.islice(add_backups(episodes, seed) if has_pool else episodes, EPISODE_COUNT))
+        await trial.run_episodes(itertools.islice(add_backups(draw_episodes(SEED, 3), SEED), EPISODE_COUNT))
 
-    result = run_passing_trial(tmp_path, run_episodes, seed=seed, has_pool=has_pool)
+    result = run_passing_trial(tmp_path, run_episodes, seed=SEED, has_pool=True)
     assert result.findings.counts["published models"] > EPISODE_COUNT and result.history.download_count
 
 

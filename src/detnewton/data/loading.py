@@ -24,9 +24,9 @@ from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.data.id_columns import count_list_entries
-from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.remote_parquet import read_tail

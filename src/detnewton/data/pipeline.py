@@ -43,7 +43,6 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
-from detnewton.objective.encoding import group_feature_names
 from detnewton.optimizer.summaries.anchor import Anchor
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
@@ -451,7 +450,13 @@ class SplitPipeline:
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
         source = source.count_reads(self.count_read_bytes)._replace(corrections=cached.corrections)
-        reader = SplitReader(source, *cached.key.columns, is_direct=is_direct, decode_semaphore=self._decode_semaphore, dictionaries=self._cache.dictionaries)
+        reader = SplitReader(
+            source,
+            *cached.key.columns,
+            is_direct=is_direct,
+            decode_semaphore=self._decode_semaphore,
+            dictionaries=self._cache.dictionaries,
+        )
         is_decoding = False
         try:
             # A repeated read is compared with the content hashes of the verified chunks instead.

@@ -27,7 +27,7 @@ def is_sum_of_parts(stored, choices):
 def _is_sum(total, parts):
     def list_values(sums):
         vectors = decode_sparse(sums["gradients"] + sums["curvatures"] + sums["regression_sums"])
-        return np.concatenate([vectors, sums["head_gradient"], sums["hessian"]])
+        return np.concatenate([vectors, sums["head_gradient"], sums["coarse_hessian"], sums["dense_hessian"]])
 
     def count_keys(sums):
         return Counter(

@@ -10,6 +10,7 @@ import numpy as np
 from tests.faults.harness.decoding import decode_plain
 
 _RATIO_BITS, _SHARE_BITS = 20, 8
+_PAIR_DAMPING = 1e-3
 _FACTOR_TOLERANCE = 1e-5
 """The penalty's part of the coarse Hessian is summed from float32 entries."""
 
@@ -103,17 +104,15 @@ class _IdReplay:
         if self._decision["kind"] == "backtrack":
             return points[-1] - self._read_point(self._parent["point"])
         apply_coarse, fine = self._build_preconditioner()
-        if self._decision["kind"] == "coarse":
-            return apply_coarse(gradients[-1])
-        pairs = list(zip(np.diff(points, axis=0), np.diff(gradients, axis=0), strict=True))
-        vector, factors = gradients[-1], []
-        for move, change in reversed(pairs):
-            factors.insert(0, move @ vector / (move @ change))
-            vector = vector - factors[0] * change
-        vector = apply_coarse(vector) + np.append(np.zeros(self._dense_count), fine @ vector[self._dense_count :])
-        for (move, change), factor in zip(pairs, factors, strict=True):
-            vector = vector + (factor - change @ vector / (move @ change)) * move
-        return vector
+        moves, changes = np.diff(points, axis=0)[::-1], np.diff(gradients, axis=0)[::-1]
+        factor = _factorize_products(changes @ moves.T)
+        weights = _solve_factored(factor, moves @ gradients[-1])
+        gradient = gradients[-1] - weights @ changes
+        vector = apply_coarse(gradient)
+        if self._decision["kind"] == "full":
+            vector[self._dense_count :] += fine @ gradient[self._dense_count :]
+            weights -= _solve_factored(factor, changes @ vector)
+        return vector + weights @ moves
 
     def _build_preconditioner(self):
         """Return the function that solves within the coarse basis, and the matrix for the ids outside it."""
@@ -133,7 +132,7 @@ class _IdReplay:
 
     def _check_factor(self, factor, restriction):
         penalties = np.append(self._l2, np.full(restriction.shape[1] - self._dense_count, self._result["id_l2"]))
-        upper = _unpack_upper(self._sums["hessian"], len(factor))
+        upper = _unpack_upper(self._sums["coarse_hessian"], len(factor))
         hessian = upper + np.triu(upper, 1).T + (restriction * penalties) @ restriction.T
         limits = _FACTOR_TOLERANCE * np.sqrt(np.outer(np.diag(hessian), np.diag(hessian)))
         assert (abs(factor.T @ factor - hessian) <= limits).all(), "the factor is not that of the round's Hessian"
@@ -187,6 +186,17 @@ def _unpack_upper(values, dimension):
     matrix = np.zeros((dimension, dimension), np.longdouble)
     matrix[np.triu_indices(dimension)] = values
     return matrix
+
+
+def _factorize_products(products):
+    """Return the Cholesky factor of the damped upper triangle, with a row of zeros for each dependent pair."""
+    factor = np.zeros_like(products)
+    for index, damping in enumerate(_PAIR_DAMPING * np.diag(products)):
+        row = products[index, index:] - factor[:, index] @ factor[:, index:]
+        row[0] += damping
+        if row[0] > damping / 4:
+            factor[index, index:] = row / np.sqrt(row[0])
+    return factor
 
 
 def _solve_factored(factor, target):

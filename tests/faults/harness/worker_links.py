@@ -146,6 +146,7 @@ class _Link:
                 message = decode_plain(encoded)
                 if message["type"] == "Submission":
                     message["link"] = self
+                    (message["id_sums"] or {}).pop("sample", None)  # It is large, and no check reads it.
                     self._history.record_submission(self.source, message)
                     deliver = partial(self._links.deliver_submission, self, encoded, message["tag"])
                     self._links.deliver_message(self.source, message, deliver)
