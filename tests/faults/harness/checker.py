@@ -1,7 +1,6 @@
 """Holds a recorded history and the replicas' files against the five promises. It uses none of the product's code."""
 
 import bisect
-import contextlib
 import itertools
 import json
 import math
@@ -284,8 +283,10 @@ def _check_id_sums(stored, history, findings):
         tag, contributions = tuple(record["request"]["tag"]), (item for _, _, item in record["inputs"]["responses"])
         choices = [[sent["id_sums"] for sent in _find_submissions(history, tag, item)] for item in contributions]
         message = f"the id sums of version {record['summary']['version']} are not the sum of those that were sent"
-        with contextlib.suppress(LookupError):  # `_check_step` reports a lost blob.
+        try:
             findings.require(is_sum_of_parts(stored, choices), "P1", message)
+        except LookupError as error:
+            findings.require(False, "P1", f"{message}: {error!r}")
 
 
 def _is_sum(total, terms):
