@@ -16,7 +16,7 @@ from detnewton.id_optimizer.state import IdState, Preconditioner
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics import reproducible
-from detnewton.numerics.ids.cholesky import factorize_semidefinite, solve_factored, unpack_upper
+from detnewton.numerics.ids.cholesky import factorize_semidefinite, pack_upper, solve_factored, unpack_upper
 from detnewton.numerics.ids.long_vectors import add_differences, dot_differences
 from detnewton.numerics.ids.signatures import INTERLEAVED_SUM_COUNT
 from detnewton.numerics.native import call_kernel
@@ -58,12 +58,17 @@ def build_preconditioner(state: IdState, sums: IdSums, store: VectorStore, threa
 
     pivots_digest = store.add_arrays(*map_in_threads(invert_pivots, range(len(hierarchy.nodes)), thread_count))
     dense_count = len(state.dense.feature_names) + 1
-    matrix = unpack_upper(sums.coarse_hessian, dense_count + hierarchy.column_count)
+    if state.preconditioner and state.preconditioner.hierarchy == hierarchy:
+        gram_digest = state.preconditioner.gram_digest
+    else:
+        gram_digest = store.add_arrays(pack_upper(compute_basis_gram(hierarchy, arrays, sizes, thread_count)))
+    gram, packed = store.get_array(gram_digest, np.float64), sums.coarse_hessian.copy()
+    packed[-len(gram) :] += id_l2 * gram
+    matrix = unpack_upper(packed, dense_count + hierarchy.column_count)
     matrix[:dense_count, :dense_count] += np.diag(compute_basis_penalties(state))
-    matrix[dense_count:, dense_count:] += id_l2 * compute_basis_gram(hierarchy, arrays, sizes, thread_count)
     dampings = np.repeat([_DENSE_DAMPING, _COARSE_DAMPING], [dense_count, hierarchy.column_count])
     factor_digest = store.add_arrays(factorize_semidefinite(matrix, dampings, thread_count))
-    return Preconditioner(hierarchy, pivots_digest, factor_digest, _add_column_sums(overlaps))
+    return Preconditioner(hierarchy, pivots_digest, factor_digest, _add_column_sums(overlaps), gram_digest)
 
 
 def compute_basis_penalties(state: IdState) -> np.ndarray:

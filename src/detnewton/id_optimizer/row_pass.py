@@ -5,7 +5,8 @@ results do not depend on their number.
 """
 
 from collections.abc import Callable, Iterator
-from functools import reduce
+from dataclasses import replace
+from functools import partial, reduce
 from operator import iadd
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics.ids.cholesky import pack_upper
 from detnewton.numerics.ids.dictionary import NULL_SLOT
 from detnewton.numerics.ids.evaluation import EvaluatedSlice, gather_panel
+from detnewton.numerics.ids.products import add_id_margins, add_id_products
 from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum
 from detnewton.numerics.linear_solver import pack_symmetric
 from detnewton.numerics.native import call_kernel
@@ -27,13 +29,12 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.optimizer.task import count_hessian_values
 
 _PANEL_ROW_COUNT = 4104
-_MIN_GROUP_ROW_COUNT, _MAX_GROUP_COUNT = 60_000, 16
+_MIN_GROUP_ROW_COUNT, _MAX_GROUP_COUNT = 20_000, 16
 """Each group of slices has its own coarse Hessian, of about 20 MB."""
-_MIN_SAMPLE_ROW_COUNT = 300_000
+_MIN_SAMPLE_ROW_COUNT = 100_000
 """Of the coarse Hessian, on all workers together."""
 _SAMPLES_PER_PENALTY = 20
 """An id whose curvature equals its penalty has this many sampled rows."""
-_UNIT_ROUNDOFF = 2.0**-53
 
 
 class SliceGroup(NamedTuple):
@@ -80,14 +81,22 @@ class RowPass:
     ) -> tuple[np.ndarray, float]:
         """Return each id's sum of its values times their rows' factors, and a bound on the rounding errors' sum."""
         total, error = np.zeros(self._layout.field_sizes[field]), 0.0
+
+        def sum_slices(slot_count: int, slices: list[EvaluatedSlice]) -> tuple[np.ndarray, float]:
+            sums, blocks = np.zeros(slot_count), [item.id_blocks[field] for item in slices]
+            return sums, add_id_products(blocks, list(map(get_factors, slices)), sums, squares_values)
+
         for group in self._groups:
-            sums, magnitude_sum = np.zeros(len(group.slot_indices[field])), np.zeros(1)
-            for item in group.slices:
-                cells = item.id_blocks[field].get_arrays()
-                call_kernel("add_id_products", *cells, get_factors(item), squares_values, sums, magnitude_sum)
-            sums *= group.scale
-            call_kernel("scatter_slots", sums, group.slot_indices[field], total)
-            error += (3 + len(self._groups)) * _UNIT_ROUNDOFF * group.scale * float(magnitude_sum[0])
+            # A few long lists would otherwise occupy only a few threads.
+            indices, entry_count = group.slot_indices[field], sum(len(s.id_blocks[field].slots) for s in group.slices)
+            count = min(entry_count // (16 * len(indices) + 2**20), _MAX_GROUP_COUNT // self._task.field_count) or 1
+            subsets, thread_count = (
+                (group.slices[index::count] for index in range(count)),
+                min(count, self._thread_count),
+            )
+            for sums, sum_error in map_in_threads(partial(sum_slices, len(indices)), subsets, thread_count):
+                call_kernel("scatter_slots", sums, group.scale, indices, total)
+                error += (3 + _MAX_GROUP_COUNT * len(self._groups)) * group.scale * sum_error
         return total, error
 
     def _sum_gradient(self, field: int) -> tuple[SparseSum, np.ndarray]:
@@ -134,10 +143,13 @@ class RowPass:
         return np.append(pack_symmetric(hessian), _bound_squared_norms(item) @ curvatures)
 
     def _measure_extremes(self, member: tuple[EvaluatedSlice, SliceGroup]) -> np.ndarray:
-        (item, _), extremes = member, np.zeros(len(self._basis.scales))
-        basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-        call_kernel("measure_extremes", item.block.tiles, *basis_map, item.curvatures, extremes.view(np.int64))
-        return extremes
+        (item, _), deviations = member, np.zeros(len(self._basis.scales), np.float32)
+        block = item.block
+        exact_centers = (self._basis.centers - block.shifts) / block.units
+        centers = np.clip(exact_centers, -1e30, 1e30).astype(np.float32)
+        call_kernel("measure_extremes", block.tiles, centers, item.curvatures, deviations.view(np.int32))
+        rounding_errors = 2.0**-21 * (deviations + np.abs(centers)) + np.abs(exact_centers - centers)
+        return np.asarray((deviations + rounding_errors) * block.units / self._basis.scales)
 
     def _sum_coarse_hessian(self, hierarchy: Hierarchy) -> np.ndarray:
         arrays = HierarchyArrays.from_store(hierarchy, self._layout.field_sizes, self._store)
@@ -209,8 +221,6 @@ def _count_dropped_rows(group: SliceGroup) -> int:
         indicator[NULL_SLOT] = 0
     for item in group.slices:
         counts = np.zeros(len(item.block.weights))
-        for block, indicator in zip(item.id_blocks, indicators, strict=True):
-            slots, offsets, values = block.get_arrays()
-            call_kernel("add_id_margins", slots, offsets, values[:0], indicator, counts)
+        add_id_margins([replace(block, values=None) for block in item.id_blocks], indicators, counts)
         count += int(np.count_nonzero(counts[item.block.weights > 0]))
     return count

@@ -92,6 +92,8 @@ class Preconditioner(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """The packed Cholesky factor of the penalized coarse Hessian."""
     overlaps: np.ndarray
     """The curvature that the pivots attribute to each coarse column."""
+    gram_digest: str
+    """The packed Gram matrix of the coarse columns, which the next build with this hierarchy reuses."""
 
 
 class AcceptedPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -181,5 +183,10 @@ class IdState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         if self.layout and self.hierarchy and self.point:
             digests += [self.layout.vocabulary_digest, self.hierarchy.arrays_digest, self.point.ids_digest]
         if built := self.preconditioner:
-            digests += [built.hierarchy.arrays_digest, built.inverse_pivots_digest, built.factor_digest]
+            digests += [
+                built.hierarchy.arrays_digest,
+                built.inverse_pivots_digest,
+                built.factor_digest,
+                built.gram_digest,
+            ]
         return sorted(set(digests))

@@ -73,8 +73,8 @@ class IdStep:
         if not history:
             return AcceptedPoint(point, self.gradient, np.zeros(0), np.zeros(0))
         points = [*(item.point for item in history), point]
-        slopes = self._dot_differences(points, self._expand_vector(self.gradient), are_points=True)
-        last_slope = self._dot_differences(points[-2:], self._expand_vector(history[-1].gradient), are_points=True)
+        slopes = self._compute_slopes(points, self.gradient)
+        last_slope = self._compute_slopes(points[-2:], history[-1].gradient)
         old_slopes = np.append(history[-1].slopes, last_slope)[-len(slopes) :]
         return AcceptedPoint(point, self.gradient, slopes, slopes - old_slopes)
 
@@ -146,6 +146,13 @@ class IdStep:
         dense_step[-1] += decision.intercept_shift
         dense = self._frame.basis.add_step(origin.dense, dense_step)
         return IdVector(dense, self._store.add_arrays(new), head_values - new[heads])
+
+    def _compute_slopes(self, points: list[IdVector], gradient: IdVector) -> np.ndarray:
+        """Return the products of `gradient` and the moves between `points`."""
+        rounded = Direction(gradient.dense, self._store.get_array(gradient.ids_digest))
+        heads = [self._store.get_array(point.ids_digest)[self._heads] + point.head_remainders for point in points]
+        products = [compute_dot(new - old, gradient.head_remainders) for old, new in pairwise(heads)]
+        return np.asarray(self._dot_differences(points, rounded, are_points=True) + products)
 
     def _expand_vector(self, vector: IdVector) -> Direction:
         ids = long_vectors.convert_to_float64(self._store.get_array(vector.ids_digest), self._thread_count)

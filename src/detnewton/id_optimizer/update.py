@@ -58,6 +58,11 @@ def apply_id_round(
         return _IdRound(state, VectorStore(vectors), inputs, sums, thread_count).compute_update()
 
 
+def _choose_length(variance: float) -> float:
+    """`variance` is that of the margins' changes over the whole step."""
+    return 1 / (1 + math.sqrt(variance))
+
+
 class _IdRound:
     def __init__(
         self, state: IdState, store: VectorStore, inputs: RoundInputs, sums: IdSums, thread_count: int
@@ -171,12 +176,13 @@ class _IdRound:
         start_slope, end_slope = self._get_slopes() if parent.history else (0.0, 0.0)
         has_undershot = end_slope < _UNDERSHOOT_SLOPE_RATIO * start_slope
         is_tail_small = bound.tail_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE
-        kind = StepKind.COARSE if is_tail_small and parent.decision.kind is not StepKind.COARSE else StepKind.FULL
+        remaining_part = 2 * bound.id_part if parent.decision.kind is StepKind.COARSE else bound.tail_part
+        kind = StepKind.COARSE if remaining_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE else StepKind.FULL
         step = self._step.compute_direction(kind, pair_count)
         slope = max(self._step.compute_slope(step), 0.0)
         # A step spreads the margins, which raises the mean probability of the rare class.
         variance = slope / max(progress.curvature_sum, 1e-300)
-        length = 1 / (1 + math.sqrt(variance))
+        length = _choose_length(variance)
         assert state.dense.moments
         decision = IdDecision(
             kind=kind,

@@ -1,6 +1,7 @@
 """The cells of one id field in consecutive rows."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -19,6 +20,13 @@ class IdBlock:
     values: np.ndarray | None = None
     """float32 and finite, one for each entry of `slots`. They require `offsets`, and are 1 by default."""
 
+    def __post_init__(self) -> None:
+        for array, dtype in zip(self.get_arrays(), (np.uint32, np.int64, np.float32), strict=True):
+            if array.dtype != dtype or not array.flags.c_contiguous:
+                raise ValueError(
+                    f"expected contiguous {dtype.__name__}, got {array.dtype} with strides {array.strides}"
+                )
+
     @property
     def row_count(self) -> int:
         return len(self.slots) if self.offsets is None else len(self.offsets) - 1
@@ -31,6 +39,11 @@ class IdBlock:
         """Return the slots, offsets and values as kernels take them: an absent array is empty."""
         offsets = np.empty(0, np.int64) if self.offsets is None else self.offsets
         return self.slots, offsets, np.empty(0, np.float32) if self.values is None else self.values
+
+    @cached_property
+    def extents(self) -> tuple[int, ...]:
+        """The address and the length of each of `get_arrays`."""
+        return tuple(value for array in self.get_arrays() for value in (array.ctypes.data, len(array)))
 
     def take_rows(self, rows: np.ndarray) -> "IdBlock":
         if self.offsets is None:

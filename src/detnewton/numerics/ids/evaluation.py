@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from detnewton.numerics.ids.products import add_id_margins
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SliceSums
@@ -19,8 +20,7 @@ class EvaluatedSlice(RowSlice):
         block = part.block
         self.residuals, self.curvatures = block.offsets.copy(), np.empty(len(block.offsets))
         """Both are weighted by sample weight."""
-        for id_block, coefficients in zip(part.id_blocks, slot_coefficients, strict=False):
-            call_kernel("add_id_margins", *id_block.get_arrays(), coefficients, self.residuals)
+        add_id_margins(part.id_blocks, slot_coefficients, self.residuals)
         column_count = block.tiles.shape[1]
         features, errors = slice(len(block.units)), slice(column_count, column_count + len(block.error_columns))
         stored = np.zeros(column_count + block.error_tiles.shape[1] + 1)

@@ -22,11 +22,11 @@ def map_chunks(function: Callable[[slice], _Result], length: int, thread_count: 
 
 
 def dot_differences(arrays: Sequence[np.ndarray], vector: np.ndarray, thread_count: int) -> np.ndarray:
-    """Return each `(arrays[k + 1] - arrays[k]) @ vector`, for float32 `arrays` and a float64 `vector`."""
+    """Return each `(arrays[k + 1] - arrays[k]) @ vector`, for float32 `arrays`."""
 
     def sum_chunk(chunk: slice) -> np.ndarray:
         lanes = np.zeros((len(arrays) - 1, LANE_COUNT))
-        call_kernel("dot_differences", addresses + 4 * chunk.start, vector[chunk], lanes)
+        call_kernel("dot_differences", addresses + 4 * chunk.start, np.asarray(vector[chunk], np.float64), lanes)
         return lanes
 
     addresses = np.array([array.ctypes.data for array in arrays])

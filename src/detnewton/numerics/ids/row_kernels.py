@@ -1,9 +1,12 @@
 """Numba loops over the rows of an `IdBlock`. `numerics/kernels.py` states the conventions."""
 
+from typing import Any
+
+import numba
 import numpy as np
 
 from detnewton.numerics.ids.vector_kernels import add_vote
-from detnewton.numerics.intrinsics import prefetch_line
+from detnewton.numerics.intrinsics import cast_address, prefetch_line
 from detnewton.numerics.kernels import compile_kernel, evaluate_row
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, MAX_MARGIN
 
@@ -87,17 +90,14 @@ def add_squared_norms(tiles: np.ndarray, multipliers: np.ndarray, addends: np.nd
 
 
 @compile_kernel()
-def measure_extremes(
-    tiles: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray
-) -> None:
-    """Set `extremes` to the bits of each mapped column's largest magnitude in a row of positive curvature."""
+def measure_extremes(tiles: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray) -> None:
+    """Set `extremes` to the bits of each column's largest float32 deviation in a row of positive curvature."""
     for t in range(len(tiles)):
-        for j in range(len(multipliers)):
-            cells, weights, largest = tiles[t, j], curvatures[t * tiles.shape[2] :], extremes[j]
+        for j in range(len(centers)):
+            cells, weights, center, largest = tiles[t, j], curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
             for i in range(len(cells)):
-                # The second term covers the cell's rounding to float32.
-                magnitude = abs(multipliers[j] * cells[i] + addends[j]) + abs(multipliers[j] * cells[i]) * 2.0**-23
-                largest = max(largest, np.float64(magnitude if weights[i] > 0 else 0.0).view(np.int64))
+                bits = np.float32(abs(cells[i] - center)).view(np.int32)
+                largest = max(largest, bits if weights[i] > 0 else np.int32(0))
             extremes[j] = largest
 
 
@@ -116,7 +116,32 @@ def get_value(values: np.ndarray, position: int) -> float:
 
 
 @compile_kernel()
-def add_id_margins(
+def _unpack_job(job: np.ndarray) -> Any:
+    """Return the slots, offsets and values of a block, its array by slot, and its array by row. See `products.py`."""
+    return (
+        numba.carray(cast_address(job[0]), job[1], np.uint32),
+        numba.carray(cast_address(job[2]), job[3], np.int64),
+        numba.carray(cast_address(job[4]), job[5], np.float32),
+        numba.carray(cast_address(job[6]), 1, np.float64),
+        numba.carray(cast_address(job[7]), 1, np.float64),
+    )
+
+
+@compile_kernel()
+def add_id_margins(jobs: np.ndarray) -> None:
+    for index in range(len(jobs)):
+        _add_block_margins(*_unpack_job(jobs[index]))
+
+
+@compile_kernel()
+def add_id_products(jobs: np.ndarray, squares_values: bool, magnitude_sum: np.ndarray) -> None:
+    for index in range(len(jobs)):
+        slots, offsets, values, sums, row_factors = _unpack_job(jobs[index])
+        _add_block_products(slots, offsets, values, row_factors, squares_values, sums, magnitude_sum)
+
+
+@compile_kernel()
+def _add_block_margins(
     slots: np.ndarray, offsets: np.ndarray, values: np.ndarray, coefficients: np.ndarray, margins: np.ndarray
 ) -> None:
     """`coefficients` is indexed by slot."""
@@ -132,7 +157,7 @@ def add_id_margins(
 
 
 @compile_kernel()
-def add_id_products(
+def _add_block_products(
     slots: np.ndarray,
     offsets: np.ndarray,
     values: np.ndarray,
@@ -186,8 +211,8 @@ def gather_slots(vector: np.ndarray, slot_indices: np.ndarray, output: np.ndarra
 
 
 @compile_kernel()
-def scatter_slots(sums: np.ndarray, slot_indices: np.ndarray, vector: np.ndarray) -> None:
+def scatter_slots(sums: np.ndarray, scale: float, slot_indices: np.ndarray, vector: np.ndarray) -> None:
     for slot in range(len(slot_indices)):
         prefetch_item(vector, slot_indices, slot)
         if slot_indices[slot] >= 0:
-            vector[np.uint32(slot_indices[slot])] += sums[slot]
+            vector[np.uint32(slot_indices[slot])] += scale * sums[slot]

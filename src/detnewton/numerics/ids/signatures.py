@@ -14,12 +14,12 @@ ID_KERNELS = {
     "row_kernels": {
         "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
         "add_squared_norms": "f3 d1 d1 d1",
-        "measure_extremes": "f3 d1 d1 d1 l1",
-        "add_id_margins": "I1 l1 f1 d1 d1",
-        "add_id_products": "I1 l1 f1 d1 ?0 d1 d1",
+        "measure_extremes": "f3 f1 d1 i1",
+        "add_id_margins": "l2",
+        "add_id_products": "l2 ?0 d1",
         "count_votes": "I1 I1 i1 d1 i1 d1",
         "gather_slots": "f1 i1 d1",
-        "scatter_slots": "d1 i1 d1",
+        "scatter_slots": "d1 d0 i1 d1",
     },
     "coarse_kernels": {
         "transform_rows": "I1 l1 f1 i1 I1 I1 I1 I1 I1 f1 H1 f1",
