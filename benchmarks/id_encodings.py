@@ -81,7 +81,7 @@ def main():
         if arguments.criteo:
             penalties = [f"{count / (0.8 * len(table)):g}" for count in (30, 3, 10, 100)]
             cases += ["--ids id* --bucket x*", *(f"--ids id* --id-l2 {penalty}" for penalty in penalties[1:])]
-            cases += [f"--categorical id* --l2 {penalties[0]}", "--categorical id*"]
+            cases += [f"--categorical id* --l2 {penalties[0]}"]
         for bit_count in 14, 18, 24:
             measure_encoding(f"2^{bit_count} hashed", hash_columns(table, bit_count), directory, *common)
         for case in cases:
