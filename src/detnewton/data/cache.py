@@ -6,17 +6,23 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import pyarrow as pa
+
 from detnewton.data.chunks import ChunkSummary
 from detnewton.data.id_blocks import SnapshotDictionaries
-from detnewton.data.loading import SplitSource
+from detnewton.data.loading import SplitSource, Verification
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
+from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding
+from detnewton.optimizer.summaries.rows import SummarizedRows
+
+_MAX_UNTRIMMED_BYTES = 16 * 2**20
 
 FileKey = tuple[str, int, str, int, int]
 
@@ -55,12 +61,12 @@ def get_row_key(source: SplitSource) -> RowKey:
 class CachedSplit:
     key: SplitKey
     snapshot: str
-    verification: object = None
-    """The `SplitSource.verification` that precedes its loads."""
+    verification: Verification | None = None
+    """It has hashed the bytes of every chunk, and has passed if `summary` is set."""
     corrections: tuple[Correction, ...] = ()
     """Those that its chunks have. They also serve a source that needs none."""
     chunks: dict[int, SplitRows] = field(default_factory=dict)
-    """Those in memory, by index."""
+    """Those in memory, whole or summarized, by index."""
     chunk_summaries: list[ChunkSummary] = field(default_factory=list)
     """Of every chunk that was ever loaded."""
     summary: SplitSummary | None = None
@@ -77,7 +83,15 @@ class CachedSplit:
     """The progress of the chunk that is being loaded."""
 
     def is_valid_for(self, source: SplitSource) -> bool:
-        return source.verification in (None, self.verification) and source.corrections in ((), self.corrections)
+        old, new = self.verification, source.verification
+        is_verifiable = not (new and new.digest) or bool(old and new and old.digest in (0, new.digest))
+        return is_verifiable and source.corrections in ((), self.corrections)
+
+    def adopt_expectation(self, source: SplitSource) -> None:
+        """If its hashes do not suffice, a preloaded split needs one more load, which keeps the chunks."""
+        if self.verification and source.verification and source.verification.digest:
+            self.verification.adopt_expectation(source.verification)
+            self.summary = self.summary if self.verification.is_passed else None
 
     @property
     def path(self) -> str:
@@ -87,6 +101,9 @@ class CachedSplit:
     @property
     def byte_count(self) -> int:
         return sum(rows.byte_count for rows in self.chunks.values())
+
+    def find_summarized_chunks(self) -> dict[int, SummarizedRows]:
+        return {index: rows for index, rows in self.chunks.items() if isinstance(rows, SummarizedRows)}
 
     @property
     def is_resident(self) -> bool:
@@ -106,6 +123,8 @@ class SplitCache:
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
         self.dictionaries = SnapshotDictionaries(lambda byte_count: self.release_bytes(-byte_count))
+        self._untrimmed_byte_count = 0
+        """About what summaries, and the chunks that they replaced, have freed on the heap since it was trimmed."""
         self._splits: dict[SplitKey, CachedSplit] = {}
         """From the least to the most recently allocated."""
         self._windows: dict[str, tuple[DataSettings, Collection[str]]] = {}
@@ -150,6 +169,11 @@ class SplitCache:
             if cached.snapshot not in snapshots:
                 (self._idle if self._is_in_window(cached) else self._expired).append(cached)
 
+    def count_protected_bytes(self) -> int:
+        """Return those of the unallocated splits in a window if they include summaries, and otherwise 0."""
+        has_summaries = any(cached.find_summarized_chunks() for cached in self._idle)
+        return sum(cached.byte_count for cached in self._idle) if has_summaries else 0
+
     def _is_in_window(self, cached: CachedSplit) -> bool:
         windows = self._windows.values()
         return any(cached.snapshot in names and cached.key.columns.settings == settings for settings, names in windows)
@@ -165,6 +189,9 @@ class SplitCache:
 
     def reserve_bytes(self, row_byte_count: int, buffer_byte_count: int) -> None:
         """Only rows take spare pages, so buffers displace some."""
+        if self._untrimmed_byte_count > _MAX_UNTRIMMED_BYTES:
+            self._untrimmed_byte_count = 0
+            trim_heap()
         self.used_byte_count += buffer_byte_count
         self.memory.limit_spare_bytes(max(self.memory_limit - self.used_byte_count, 0))
         self.used_byte_count += row_byte_count
@@ -177,7 +204,16 @@ class SplitCache:
     def add_chunk(self, cached: CachedSplit, index: int, rows: SplitRows) -> None:
         cached.chunks[index] = rows
         self.used_byte_count += rows.byte_count
-        weakref.finalize(rows.slices[0].block.tiles.base, self.release_bytes, rows.byte_count).atexit = False
+        release = self.release_bytes
+        if isinstance(rows, SummarizedRows):
+            release = self._release_summary
+            self._untrimmed_byte_count += rows.row_count * count_row_bytes(0)
+        weakref.finalize(rows.slices[0].block.tiles.base, release, rows.byte_count).atexit = False
+
+    def _release_summary(self, byte_count: int) -> None:
+        with self.condition:
+            self._untrimmed_byte_count += byte_count
+            self.release_bytes(byte_count)
 
     def _recycle_chunk(self) -> bool:
         """A split outside every window gives up its pages even below the limit, because new ones are slow."""
@@ -192,3 +228,9 @@ class SplitCache:
             splits[-1].chunks.popitem()
         if not splits[-1].chunks:
             self.forget_split(splits.pop())
+
+
+def trim_heap() -> None:
+    """Parsers, vector columns and summaries use the heap, whose arenas each keep their peak size."""
+    pa.default_memory_pool().release_unused()
+    pa.system_memory_pool().release_unused()

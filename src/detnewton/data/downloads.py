@@ -5,6 +5,7 @@ import io
 import itertools
 import threading
 import weakref
+from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
@@ -29,7 +30,7 @@ _SMALL_GAP_BYTES = 2**16
 """Such a gap is always received, since that takes 2% of a request's latency."""
 _MAX_POOLED_BYTES = 2**23
 """Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
-_PROGRESS_BYTES = 2**23
+_PROGRESS_BYTES = 2**20
 _receivers = ThreadPoolExecutor(128, "download")
 
 
@@ -125,6 +126,7 @@ class ReadAhead:
     Requests start no later than the first read outside `head` and `tail`, the file's known first and last bytes. They
     run at most `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
     Any other read below `min_request_bytes` requests that many bytes, which are kept until the next such request.
+    `requested_ranges` contain `ranges`, and are received although the rest of them is not read.
     """
 
     def __init__(
@@ -134,14 +136,14 @@ class ReadAhead:
         head: bytes = b"",
         tail: bytes = b"",
         min_request_bytes: int = 0,
+        requested_ranges: Sequence[ByteRange] = (),
     ) -> None:
         self._min_request_bytes, self._block = min_request_bytes, (0, b"")
         self.file, self._head, self._tail = file, memoryview(head), memoryview(tail)
         self._tail_start = file.size - len(tail)
-        clipped = ((max(start, len(head)), min(stop, self._tail_start)) for start, stop in ranges)
-        ranges = sorted((start, stop) for start, stop in clipped if start < stop)
+        ranges = self._clip_ranges(ranges)
         self._range_starts, self._range_stops = [start for start, _ in ranges], [stop for _, stop in ranges]
-        self._requests = plan_requests(ranges)
+        self._requests = plan_requests(self._clip_ranges(requested_ranges) or ranges)
         self._request_stops = [stop for _, stop in self._requests]
         self._lock = threading.Lock()
         self._responses: dict[int, tuple[_Download, set[int]]] = {}
@@ -195,6 +197,10 @@ class ReadAhead:
         unread_stops.difference_update([stop], self._range_stops[covered])
         return content
 
+    def _clip_ranges(self, ranges: Sequence[ByteRange]) -> list[ByteRange]:
+        clipped = ((max(start, len(self._head)), min(stop, self._tail_start)) for start, stop in ranges)
+        return sorted((start, stop) for start, stop in clipped if start < stop)
+
     def _read_unplanned_range(self, start: int, stop: int) -> memoryview:
         if stop - start >= self._min_request_bytes:
             return memoryview(download_range(self.file, start, stop))
@@ -244,9 +250,14 @@ class ReadAhead:
         return True
 
 
-class _Input(io.RawIOBase):
-    def __init__(self, read_ahead: ReadAhead) -> None:
-        self._read_ahead, self._size, self._position = read_ahead, read_ahead.file.size, 0
+class PositionedInput(io.RawIOBase):
+    """Adapts `read_range` to `pa.PythonFile`."""
+
+    def __init__(self, size: int) -> None:
+        self._size, self._position = size, 0
+
+    @abstractmethod
+    def read_range(self, start: int, stop: int) -> memoryview: ...
 
     def readable(self) -> bool:
         return True
@@ -255,18 +266,32 @@ class _Input(io.RawIOBase):
         return self._position
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = offset + (0, self._position, self._size)[whence]
+        if (position := offset + (0, self._position, self._size)[whence]) < 0:
+            raise ValueError(f"cannot seek to the negative position={position}")
+        self._position = position
         return self._position
 
     def read(self, byte_count: int = -1) -> bytes:
         return bytes(self.read_buffer(self._size if byte_count < 0 else byte_count))
 
     def read_buffer(self, byte_count: int) -> memoryview:
-        """Arrow prefers this method to `read`. It copies only a range that spans several responses."""
-        stop, parts = min(self._position + byte_count, self._size), []
-        while self._position < stop:
-            parts.append(self._read_ahead.read_prefix(self._position, stop))
-            self._position += len(parts[-1])
+        """Arrow prefers this method to `read`."""
+        content = self.read_range(self._position, max(min(self._position + byte_count, self._size), self._position))
+        self._position += len(content)
+        return content
+
+
+class _Input(PositionedInput):
+    def __init__(self, read_ahead: ReadAhead) -> None:
+        super().__init__(read_ahead.file.size)
+        self._read_ahead = read_ahead
+
+    def read_range(self, start: int, stop: int) -> memoryview:
+        """Only a range that spans several responses is copied."""
+        parts = []
+        while start < stop:
+            parts.append(self._read_ahead.read_prefix(start, stop))
+            start += len(parts[-1])
         if len(parts) <= 1:
             return parts[0] if parts else memoryview(b"")
         return np.concatenate(parts, out=allocate_buffer(sum(map(len, parts)))).data

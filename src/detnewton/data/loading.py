@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import lru_cache, partial
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -24,6 +24,7 @@ from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.data.id_columns import count_list_entries
 from detnewton.data.listing import measure_split
@@ -68,12 +69,13 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 16
 """The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
-_RECEIVING_SHARE = 0.5
+_RECEIVING_SHARE = 0.9
 """Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
 _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
+_MAX_PARTIAL_PAGE_COUNT = 16
 _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
 _MAX_EXEMPT_BATCH_SHARE = 0.75
@@ -86,6 +88,29 @@ _PLAN_LOCK = threading.Lock()
 """Loads start together, and each would otherwise miss the cache of `_plan_columns`."""
 
 
+class Verification(Protocol):
+    """Hashes the bytes that the loads of one split read. A method that verifies raises a `DetnewtonError`."""
+
+    digest: int
+    """Of the expected fingerprints, or 0 if none is expected yet."""
+
+    @property
+    def is_passed(self) -> bool:
+        """Whether `verify_reads` has succeeded for `digest` since the last `start_reading`."""
+
+    def adopt_expectation(self, other: "Verification") -> None:
+        """Expect what `other` expects. This does not block."""
+
+    def start_reading(self, files: tuple[DataFile, ...]) -> tuple[DataFile, ...]:
+        """Return equal files whose reads are hashed."""
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        """Verify every byte that was read from those files. This reads the rest of the blocks that they belong to."""
+
+    def verify_whole_files(self) -> None:
+        """Verify the files by a separate read, whose result is cached."""
+
+
 class SplitSource(NamedTuple):
     split: Split
     files: tuple[DataFile, ...]
@@ -93,8 +118,7 @@ class SplitSource(NamedTuple):
     snapshot: str
     age: int
     is_backup: bool
-    verification: Callable[[], None] | None = None
-    """Raises unless the files have the expected content. Only rows that were loaded after an equal one are reused."""
+    verification: Verification | None = None
     corrections: tuple[Correction, ...] = ()
 
     def check_unchanged(self) -> None:
@@ -103,17 +127,31 @@ class SplitSource(NamedTuple):
             with translate_read_errors(f"file {file.path}"):
                 file.check_unchanged()
 
-    def verify_files(self) -> None:
-        """Call this before the files are read, and `check_unchanged` afterwards."""
+    def count_reads(self, count_bytes: Callable[[int], None]) -> "SplitSource":
+        return self._replace(files=tuple(file.count_reads(count_bytes) for file in self.files))
+
+    def start_reading(self) -> "SplitSource":
+        """Return the source to decode. No result may be used until its `verify_reads` has returned."""
         if self.files[0].is_local:
             self.check_unchanged()
-        if self.verification is not None:
-            self.verification()
+        return self._replace(files=self.verification.start_reading(self.files)) if self.verification else self
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_reads(report_progress)
+
+    def verify_whole_files(self) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_whole_files()
 
     def attribute_failure(self, error: Exception, size: SplitSize) -> tuple[Exception, SplitSize]:
-        """Return `error` and `size`, unless they may be those of files that have changed since they were verified."""
+        """Return `error` and `size`, unless they may be those of other files than the expected ones."""
+        if self.verification and not isinstance(error, InputError):
+            return error, SplitSize()
         try:
-            self.check_unchanged()
+            self.verify_whole_files()
         except DetnewtonError as cause:
             return cause.with_traceback(None) if isinstance(error, InputError) else error, SplitSize()
         return error, size
@@ -172,7 +210,7 @@ def check_batch_bytes(
         for file, size in zip(source.files, sizes, strict=True)
     ]
     if required_limits[index := int(np.argmax(required_limits))] > memory_limit:
-        source.verify_files()
+        source.verify_whole_files()
         file, required_memory_limit = source.files[index], max(required_limits[index], min_required_limit)
         unit = "pages" if file.is_splittable else "batches"
         subject = "the pages of its columns" if file.is_splittable else "its record batches"
@@ -266,11 +304,10 @@ class SplitReader:
         encoding: Encoding | None = None,
         *,
         is_direct: bool = False,
-        count_bytes: Callable[[int], None] = lambda _byte_count: None,
         decode_semaphore: AbstractContextManager[object] | None = None,
         dictionaries: SnapshotDictionaries | None = None,
     ) -> None:
-        """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read.
+        """`is_direct` lets large files bypass the page cache.
 
         `decode_semaphore` limits how many received chunks are decoded at once, so that they reuse one another's
         buffers. A chunk that still waits for the store does not hold it.
@@ -279,7 +316,7 @@ class SplitReader:
         self._dictionaries = dictionaries or SnapshotDictionaries()
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
-        self._is_direct, self._count_bytes = is_direct, count_bytes
+        self._is_direct = is_direct
         self.estimated_row_count = 1
         self.has_large_pages = False
         """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
@@ -293,6 +330,11 @@ class SplitReader:
             first_row = segments[0].span.first_row if first_row is None else first_row
             yield (chunk := Chunk(first_row, segments))
             first_row += chunk.row_count
+            for file in self.source.files:  # The fragments beside unselected columns would grow with the split.
+                if file.is_local and file.is_splittable and (hashes := file.observer.page_hashes):
+                    read_missing_pages(
+                        file, hashes, hashes.list_partial_pages()[_MAX_PARTIAL_PAGE_COUNT:], lambda: None
+                    )
 
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
         column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
@@ -317,7 +359,7 @@ class SplitReader:
     def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, self._settings, count_bytes=self._count_bytes, max_span_bytes=max_span_bytes)
+            return open_table(file, self._settings, max_span_bytes=max_span_bytes)
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
@@ -348,7 +390,6 @@ class SplitReader:
                     row_count += sum(span.row_count for span in listed_spans)
                 else:
                     row_count += file.size // (_TEXT_CELL_BYTES * len(table.schema))
-                    self._count_bytes(file.size)
                 byte_count += file.size
                 self.estimated_row_count = round(row_count * max(split.byte_count / (byte_count or 1), 1)) or 1
                 for span in spans:
@@ -370,11 +411,9 @@ class SplitReader:
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         received_share = 0.0
-        for context, shares in [(segment.context, segment.span.receive_bytes(memory)) for segment in chunk.segments]:
-            with translate_read_errors(context):
-                for share in shares:
-                    received_share += share / len(chunk.segments)
-                    report_progress(_RECEIVING_SHARE * share / len(chunk.segments))
+        for share in chunk.receive_bytes(memory):
+            received_share += share
+            report_progress(_RECEIVING_SHARE * share)
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
@@ -400,10 +439,6 @@ class SplitReader:
             if self.source.corrections:
                 rows.set_corrections(np.concatenate(list(map(compute_corrections, chunk.segments))))
             return rows, summary
-
-    def check_unchanged(self) -> None:
-        """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
-        self.source.check_unchanged()
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""

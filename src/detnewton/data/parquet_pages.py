@@ -12,9 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.data_file import DataFile
+from detnewton.data.data_file import DataFile, LocalInput
 from detnewton.data.downloads import ByteRange
-from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
 
@@ -55,10 +54,9 @@ class _Page(NamedTuple):
 class ParquetLayout:
     file: DataFile
     tail: bytes
-    """The file's last bytes, if they were fetched."""
+    """The file's last bytes, with its footer."""
     metadata: pq.FileMetaData
     leaf_indexes: dict[str, list[int]]
-    count_bytes: Callable[[int], object]
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
 
@@ -152,8 +150,7 @@ class ParquetLayout:
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
         footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
-        with pa.BufferReader(self.tail) if self.tail else self.file.open_input() as source:
-            footer = np.frombuffer(source.read_at(footer_bytes, source.size() - footer_bytes), np.uint8)
+        footer = np.frombuffer(self.tail, np.uint8)[-footer_bytes:]
         shape = metadata.num_row_groups, metadata.num_columns
         jobs = np.zeros((*shape, len(Job)), np.int64)
         elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
@@ -210,9 +207,9 @@ class SpanPages:
         is_merged = starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], max_gap)
         bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
         starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
-        with self.open_input() as source:
+        file = self.layout.file
+        with file.open_local_input() if file.is_local else self.open_input() as source:
             buffers = list(map(self._read_range, itertools.repeat(source), starts.tolist(), stops.tolist()))
-        self.layout.count_bytes(sum(map(len, buffers)))
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
 
@@ -256,18 +253,14 @@ class SpanPages:
             reader = pq.ParquetReader()
             options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
             reader.open(source, metadata=metadata, **options)
-            byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
-            row_byte_count = float(byte_count) / sum(metadata.row_group(index).num_rows for index in self.row_groups)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
-                self.layout.count_bytes(round(row_byte_count * len(batch)))
                 yield reader, batch.column(name)
 
-    def _read_range(self, source: pa.NativeFile, start: int, stop: int) -> pa.Buffer:
-        source.seek(start)
-        if isinstance(source, pa.OSFile):
-            content = allocate_buffer(stop - start)
-            buffer = pa.py_buffer(content[: source.readinto(content)])
+    def _read_range(self, source: pa.NativeFile | LocalInput, start: int, stop: int) -> pa.Buffer:
+        if isinstance(source, LocalInput):
+            buffer = pa.py_buffer(source.read_range(start, stop))
         else:
+            source.seek(start)
             buffer = source.read_buffer(stop - start)
         if len(buffer) != stop - start:
             raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")

@@ -1,6 +1,6 @@
 """The retrain state machine: events in, instructions out.
 
-    inventories -> plan -> (profiles) -> round -> commit -> round -> ... -> (renewal) -> finished
+    inventories -> plan -> (profiles) -> (pilot) -> round -> commit -> round -> ... -> (renewal) -> finished
 
 A plan is a split table with its `Supervisor`. It is replaced only if the files turn out to be others, which starts the
 optimizer again at its best point. If a file's authority has changed, the retrain starts again from its beginning.
@@ -45,6 +45,7 @@ from detnewton.retrain.instructions import (
 from detnewton.retrain.inventories import choose_feature_names, find_unselected_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
+from detnewton.retrain.pilot_exchanges import PilotExchanges, is_pilot_possible
 from detnewton.retrain.profiling import LateFiles, ProfileRound
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
@@ -136,6 +137,8 @@ class RetrainMachine:
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
+            sequential_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sequential_fingerprints],
+            authority_snapshots=[c.snapshot for c in catalogs if c.has_authority],
             has_local_steps=get_method(settings).uses_local_steps
             and not (get_method(settings).always_pools or settings.ids),
         )
@@ -190,12 +193,12 @@ class RetrainMachine:
         if supervisor := self.members.supervisor:
             supervisor.measured_sizes |= sizes
 
-    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], tuple[str, str, bool]]) -> None:
-        """Answer a `Fingerprint` instruction. Each result has the fields of `FingerprintResult`."""
-        for (snapshot, file), (fingerprint, error, is_stalled) in results.items():
+    def set_file_fingerprints(self, results: Mapping[tuple[str, FileEntry], RootHash]) -> None:
+        """Answer a `Fingerprint` instruction."""
+        for (snapshot, file), result in results.items():
             comparison = self._copies.comparisons[self.assignment.snapshots.index(snapshot)]
-            cause = error and f"the leader cannot read {error}"
-            comparison.set_root_hash(file, RootHash(fingerprint, cause, is_stalled))
+            cause = result.error and f"the leader cannot read {result.error}"
+            comparison.set_root_hash(file, result._replace(error=cause))
 
     def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -245,6 +248,9 @@ class RetrainMachine:
         if supervisor.collector.is_closed:
             self._open_round(supervisor, now)
             return
+        if self._round and (members.needs_pilot or members.pilot):
+            self._advance_pilot(supervisor, self._round, now)
+            return
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
@@ -264,6 +270,19 @@ class RetrainMachine:
             self._check_profiles(supervisor, members.profiles, self._assessment, now)
         elif self._round and not is_planning:
             self._check_round(supervisor, self._round, self._assessment, now)
+
+    def _advance_pilot(self, supervisor: Supervisor, first: Round, now: float) -> None:
+        """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
+        members = self.members
+        if (pilot := members.pilot) is None:
+            pilot = members.pilot = PilotExchanges(first.parent, first.collector.request, members.workers, self._timing)
+        elif not pilot.close_if_due(now):
+            return
+        if pilot.is_finished:
+            self._parent = pilot.build_parent()
+            self._open_round(supervisor, now)
+        else:
+            self._instructions.append(Broadcast(*pilot.open_exchange(now)))
 
     def _check_profiles(
         self, supervisor: Supervisor, profiles: ProfileRound, assessment: Assessment, now: float
@@ -320,7 +339,8 @@ class RetrainMachine:
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
-        members.profiles = self._assessment = None
+        members.profiles = members.pilot = self._assessment = None
+        members.needs_pilot = False
         encoding = self._parent.checkpoint.encoding if self._parent else None
         if encoding and previous is None and table.settings.needs_encoding:
             # An earlier leader has profiled at least the splits that it has counted.
@@ -430,7 +450,9 @@ class RetrainMachine:
             float(supervisor.table.byte_counts.sum()),
             self._sent_digests,
             self._start.thread_count,
+            holds_rows=is_pilot_possible(self._parent.checkpoint, self.members.workers),
         )
+        self.members.pilot, self.members.needs_pilot = None, False
         self._sent_digests = set(self._round.recorded_request.vectors)
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
@@ -484,7 +506,7 @@ class RetrainMachine:
             return
         digest = supervisor.collector.request.tag.request_digest
         if allocations := supervisor.scheduler.take_allocations(supervisor.layout_id, digest):
-            self._instructions.append(Allocate(allocations))
+            self._instructions.append(Allocate(list(map(self._copies.attach_fingerprints, allocations))))
         if splits := supervisor.take_unmeasured_splits():
             self._instructions.append(Measure(splits))
 

@@ -63,6 +63,10 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Those whose manifest has sampled fingerprints."""
     shard_fingerprint_snapshots: list[str] = []
     """Those whose manifest has only one fingerprint for a whole shard."""
+    sequential_fingerprint_snapshots: list[str] = []
+    """Those whose manifest has sequential fingerprints."""
+    authority_snapshots: list[str] = []
+    """Those with `Catalog.has_authority`. A copy of them is hashed only when it is loaded."""
     has_local_steps: bool = True
     """Whether workers may be asked for their own Newton steps, for whose matrices they reserve memory."""
 
@@ -100,6 +104,10 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
+    holds_rows: bool = False
+    """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
+    is_pilot: bool = False
+    """A worker answers with the rows that it holds, and not with whole splits."""
 
     def strip_vectors(self) -> "RoundRequest":
         """Keep only their digests. The transport sends each vector by itself, once."""

@@ -29,7 +29,7 @@ class RequestClock:
 
     def allow_transfer(self, seconds: float) -> None:
         """Extend the timeouts by the time for which long vectors may hold up a request, a report or a part."""
-        self.timeout, self._backup_delay = (base + seconds for base in self._base_seconds)
+        self.timeout, self.backup_delay = (base + seconds for base in self._base_seconds)
 
     def start_request(self, now: float) -> None:
         self.start_time = now
@@ -44,7 +44,7 @@ class RequestClock:
 
     def has_reported(self, site: str, now: float) -> bool:
         """Return whether each sound worker of `site` has had the time to report on the request."""
-        return now > self._response_times.get(site, math.inf) + self._backup_delay
+        return now > self._response_times.get(site, math.inf) + self.backup_delay
 
     def classify_workers(self, workers: Collection[Worker], now: float) -> None:
         if now - self._check_time > self.timeout / 2:
@@ -94,7 +94,7 @@ class RequestClock:
 
     def _judge_lateness(self, worker: Worker, median_time: float, relative_load: float, now: float) -> None:
         duration, remaining_seconds = median_time - self.start_time, worker.estimate_remaining_seconds()
-        delay = self._backup_delay + _BACKUP_DELAY_SHARE * duration
+        delay = self.backup_delay + _BACKUP_DELAY_SHARE * duration
         progress_time = max(worker.progress_time, self._resume_time)
         if now < median_time:
             remaining_seconds = 0.0

@@ -4,6 +4,7 @@ import heapq
 import math
 from collections import deque
 from collections.abc import Collection, Iterable
+from functools import cache
 from itertools import islice
 from statistics import median
 
@@ -14,6 +15,7 @@ from detnewton.scheduler.workers import Worker
 
 _CANDIDATE_COUNT = 16
 """A worker chooses among this many of its next splits."""
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 _FIRST_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.02, 1.0
 
 
@@ -28,11 +30,11 @@ class WorkQueue:
         self._retry_times: dict[int, float] = {}
 
     def add_splits(self, indices: Iterable[int]) -> None:
-        """They are dealt in path order, so that each worker gets a cross-section.
+        """They are dealt so that each worker gets a cross-section of the paths, and all workers start with one.
 
         First come those without a second copy, and those of twice the median size or a quarter of a worker's share.
         """
-        if not (indices := sorted(indices, reverse=True)):
+        if not (indices := _interleave_splits(sorted(indices), len(self._workers))[::-1]):
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.is_queued[indices] = True
@@ -74,9 +76,37 @@ class WorkQueue:
             self._retry_times = {index: time for index, time in self._retry_times.items() if time > now}
             self.add_splits(due)
 
+    def estimate_shares(self, workers: Iterable[Worker]) -> dict[Worker, float]:
+        """Return the queued bytes that each of `workers` gets if all threads read equally fast."""
+
+        @cache
+        def compute_thread_share(volume: Volume) -> float:
+            byte_count = self._readers.table.byte_counts[volume.indices[self.is_queued[volume.indices]]].sum()
+            copies = self._readers.get_volumes(next(reversed(volume.queue)))
+            thread_count = sum(w.thread_count for copy in copies for w in copy.workers if w.is_responsive)
+            return float(byte_count) / max(thread_count, 1)
+
+        shares = dict.fromkeys(workers, 0.0)
+        for worker in (worker for worker in shares if self.length and worker.is_responsive):
+            volumes = self._readers.list_worker_volumes(worker)
+            shares[worker] = worker.thread_count * sum(map(compute_thread_share, volumes))
+        return shares
+
     def deal_splits(self, outstanding: dict[Worker, float], limit: float) -> dict[int, Worker]:
         """Remove and return splits, until each worker has `limit` bytes outstanding for each thread."""
         return _Deal(self, self._readers, outstanding).run(limit)
+
+
+def _interleave_splits(indices: list[int], worker_count: int) -> list[int]:
+    """Return the order of a Latin square: in turn, the workers each get one split of every run of `worker_count`.
+
+    They start with different runs, and continue with distant ones, because the pilot fits the splits that load first.
+    """
+    worker_count = max(worker_count, 1)
+    run_count = max(math.ceil(len(indices) / worker_count), 1)
+    runs, positions = np.divmod(np.arange(len(indices)), worker_count)
+    turns = (runs - positions * run_count // worker_count) % run_count
+    return [indices[position] for position in np.lexsort([positions, turns * _GOLDEN_RATIO % 1]).tolist()]
 
 
 class _Deal:
@@ -149,7 +179,7 @@ class _Deal:
         return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
 
     def _may_take(self, worker: Worker, index: int) -> bool:
-        """A worker that has failed the split, is slow or has no room leaves it to a responsive reader that does not."""
+        """A worker that has failed the split, is slow, leaving or full yields to a responsive reader that is not."""
         rank, readers = self._rank_reader(worker, index), self._readers
         if index in readers.failures:
             others = (other for other in readers.iterate_readers(index) if other.is_responsive) if any(rank) else ()
@@ -161,7 +191,7 @@ class _Deal:
         """Return the responsive one with the most room, and a slow one only if all are."""
 
         def build_entry(worker: Worker) -> tuple[bool, float, str, Worker]:
-            return worker.is_slow, -self._compute_room(worker), worker.name, worker
+            return worker.is_slow or worker.is_leaving, -self._compute_room(worker), worker.name, worker
 
         if (heap := self._reader_heaps.get(volume)) is None:
             heap = self._reader_heaps[volume] = sorted(build_entry(w) for w in volume.workers if w.is_responsive)
@@ -174,4 +204,4 @@ class _Deal:
 
     def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
         is_full = self._compute_room(worker) < self._queue.byte_counts[index]
-        return self._readers.count_failures(worker, index), worker.is_slow, is_full
+        return self._readers.count_failures(worker, index), worker.is_slow or worker.is_leaving, is_full
