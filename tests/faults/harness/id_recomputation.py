@@ -103,32 +103,35 @@ class _IdReplay:
         gradients = [self._read_vector(gradient) for _, gradient, *_ in history]
         if self._decision["kind"] == "backtrack":
             return points[-1] - self._read_point(self._parent["point"])
-        apply_coarse, fine = self._build_preconditioner()
+        apply_coarse, apply_fine = self._build_preconditioner()
         moves, changes = np.diff(points, axis=0)[::-1], np.diff(gradients, axis=0)[::-1]
         factor = _factorize_products(changes @ moves.T)
         weights = _solve_factored(factor, moves @ gradients[-1])
         gradient = gradients[-1] - weights @ changes
         vector = apply_coarse(gradient)
         if self._decision["kind"] == "full":
-            vector[self._dense_count :] += fine @ gradient[self._dense_count :]
+            vector[self._dense_count :] += apply_fine(gradient[self._dense_count :])
             weights -= _solve_factored(factor, changes @ vector)
         return vector + weights @ moves
 
     def _build_preconditioner(self):
-        """Return the function that solves within the coarse basis, and the matrix for the ids outside it."""
+        """Return the function that solves within the coarse basis, and the one for the ids outside it."""
         hierarchy, pivots_digest, factor_digest, _ = self._result["preconditioner"]
         transforms, weights, basis = self._build_basis(*hierarchy)
         inverse_pivots = convert_array(self._read_array(pivots_digest))
         overlaps = weights**2 @ (1 / inverse_pivots)
         inverse_overlaps = 1 / np.where(overlaps > 0, overlaps, np.inf)
-        fine = (transforms.T * inverse_pivots) @ transforms - (basis.T * inverse_overlaps) @ basis
+
+        def apply_fine(vector):
+            return (inverse_pivots * (transforms @ vector)) @ transforms - (inverse_overlaps * (basis @ vector)) @ basis
+
         restriction = np.zeros(np.add(basis.shape, self._dense_count), np.longdouble)
         restriction[: self._dense_count, : self._dense_count] = self._transform
         restriction[self._dense_count :, self._dense_count :] = basis
         factor = _unpack_upper(self._read_array(factor_digest, "<f8"), len(restriction))
         if self._result["preconditioner"] != self._parent["preconditioner"]:
             self._check_factor(factor, restriction)
-        return lambda vector: restriction.T @ _solve_factored(factor, restriction @ vector), fine
+        return lambda vector: restriction.T @ _solve_factored(factor, restriction @ vector), apply_fine
 
     def _check_factor(self, factor, restriction):
         penalties = np.append(self._l2, np.full(restriction.shape[1] - self._dense_count, self._result["id_l2"]))
