@@ -59,8 +59,8 @@ class VersionLog:
         self._archive = archive
         self._follower = follower
         self._appender = appender
-        self.coefficients = CoefficientFiles(archive, follower, appender)
         self._waiters = ChannelWaiters(follower)
+        self.coefficients = CoefficientFiles(archive, follower, appender)
 
     @property
     def cluster_id(self) -> str:
