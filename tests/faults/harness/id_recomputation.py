@@ -116,7 +116,7 @@ class _IdReplay:
 
     def _build_preconditioner(self):
         """Return the function that solves within the coarse basis, and the one for the ids outside it."""
-        hierarchy, pivots_digest, factor_digest, _ = self._result["preconditioner"]
+        hierarchy, pivots_digest, factor_digest, *_ = self._result["preconditioner"]
         transforms, weights, basis = self._build_basis(*hierarchy)
         inverse_pivots = convert_array(self._read_array(pivots_digest))
         overlaps = weights**2 @ (1 / inverse_pivots)
