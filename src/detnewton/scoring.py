@@ -120,8 +120,8 @@ def _get_column_names(rows: Any) -> list[Any] | None:
         return list(rows.dtype.names) if rows.dtype.names else None
     # One row of a pandas frame is a Series, whose index holds the names. Arrow's `columns` holds the arrays.
     for attribute in ("columns", "index") if hasattr(rows, "iloc") else ("column_names", "columns"):
-        if hasattr(rows, attribute):
-            return list(getattr(rows, attribute))
+        if (names := getattr(rows, attribute, None)) is not None:
+            return list(names.tolist() if hasattr(names, "tolist") else names)
     return None
 
 
@@ -162,6 +162,8 @@ def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", terms: Sequence[Te
     columns = id_scorer.convert_columns(values)
     row_count = columns[0].row_count if products is None else len(products)
     for column, entries in zip(values, columns, strict=True):
+        if is_single_row and entries.offsets is not None and column in id_scorer.scalar_columns:
+            raise InputError(f"column {column.name!r} has a list beside scalars, but had one id in each training row")
         if entries.row_count != row_count:
             raise InputError(f"column {column.name!r} must have {row_count} rows, got {entries.row_count}")
     margins = id_scorer.compute_margins(columns)
@@ -197,6 +199,8 @@ def _select_columns(
 ) -> list[Any]:
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
     names, present = [term.name for term in terms], set(column_names)
+    if len(present) == len(column_names) and present.issuperset(names):
+        return [rows[name] for name in names]
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
         unused_names: dict[str, list[str]] = {}

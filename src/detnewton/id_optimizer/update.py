@@ -7,8 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
-from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap, get_curvature_sum
-from detnewton.id_optimizer.state import IdDecision, IdState, StepKind
+from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap
+from detnewton.id_optimizer.state import INITIAL_MAX_CHANGE, IdDecision, IdState, StepKind
 from detnewton.id_optimizer.step import IdStep
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import Vectors, VectorStore
@@ -19,7 +19,7 @@ from detnewton.optimizer.result import MIN_OBJECTIVE
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import Plan, Point
 from detnewton.optimizer.step import Decision, StepRecord
-from detnewton.optimizer.task import Term
+from detnewton.optimizer.task import Term, count_hessian_values
 from detnewton.optimizer.update import Update
 
 _MAX_PAIR_COUNT = 8
@@ -28,6 +28,8 @@ _OBJECTIVE_RESOLUTION = 1e-11
 _REBUILD_DECREASE = 1e-3
 """A step that is predicted to lower the objective by this share changes the curvatures enough for a rebuild."""
 _MAX_PRECONDITIONER_AGE = 12
+_UNDERSHOOT_SLOPE_RATIO = 0.3
+"""A Newton step leaves 1/e of the slope where the curvature vanishes exponentially, and none on a parabola."""
 _MAX_TAIL_SHARE = 0.6
 """A coarse step follows once the ids outside the heads account for at most this share of the tolerance."""
 _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
@@ -54,6 +56,11 @@ def apply_id_round(
     """`sums` is the total of the parts in `inputs`, which cover every included split."""
     with np.errstate(all="ignore"):
         return _IdRound(state, VectorStore(vectors), inputs, sums, thread_count).compute_update()
+
+
+def _choose_length(variance: float) -> float:
+    """`variance` is that of the margins' changes over the whole step."""
+    return 1 / (1 + math.sqrt(variance))
 
 
 class _IdRound:
@@ -107,7 +114,7 @@ class _IdRound:
     def _is_lower(self, objective: float) -> bool:
         accepted = self._parent.progress.objective
         if abs(objective - accepted) <= _OBJECTIVE_RESOLUTION * accepted:
-            return sum(self._get_slopes()) < 0
+            return sum(self._get_slopes()) <= 0
         return objective < accepted
 
     def _start(self, is_warm: bool, reason: str) -> None:
@@ -125,10 +132,11 @@ class _IdRound:
         progress = replace(state.progress, objective=max(min(objective, state.progress.objective), MIN_OBJECTIVE))
         if state.needs_coarse_hessian:
             inverse_pivots = self._store.get_array(state.preconditioner.inverse_pivots_digest)[: state.id_count]
+            column_count = state.preconditioner.hierarchy.column_count
             shrinkage = state.id_l2 * float(inverse_pivots.sum(dtype=np.float64))
             progress = replace(
                 progress,
-                curvature_sum=get_curvature_sum(self._sums, len(state.point.dense)),
+                curvature_sum=float(self._sums.coarse_hessian[-count_hessian_values(column_count + 1)]),
                 build_round=self._round_number,
                 parameter_count=len(state.point.dense) + max(state.id_count - shrinkage, 0.0),
             )
@@ -149,13 +157,15 @@ class _IdRound:
     def _advance(self, bound: GapBound) -> None:
         """Finish at the point that was just accepted, or step from it."""
         parent, state = self._parent, self._step.state
-        if len(self._sums.hessian):
+        if len(self._sums.dense_hessian):
             state = self._step.state = replace(state, progress=replace(state.progress, obstacle=bound.obstacle))
         progress = state.progress
         if bound.total <= ID_GAP_TOLERANCE:
             self._gap_bound, self._gap_estimate, self._failure = bound.total, bound.total, None
         elif progress.objective <= MIN_OBJECTIVE:
             self._failure = "not converged: the data is separable and the loss tends to 0"
+        elif bound.obstacle and parent.decision.kind is StepKind.BACKTRACK and parent.decision.length == 0:
+            self._failure = "not converged: no step lowers the objective"
         if self._gap_bound is not None or self._failure:
             self._step.take_step(IdDecision(kind=StepKind.NONE, is_accepted=True))
             return
@@ -163,19 +173,23 @@ class _IdRound:
         pair_count = min(len(parent.history), _MAX_PAIR_COUNT)
         if has_moved_far or not self._step.candidate.curvatures[-1] > 0:
             pair_count = 0
+        start_slope, end_slope = self._get_slopes() if parent.history else (0.0, 0.0)
+        has_undershot = end_slope < _UNDERSHOOT_SLOPE_RATIO * start_slope
         is_tail_small = bound.tail_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE
-        kind = StepKind.COARSE if is_tail_small and parent.decision.kind is not StepKind.COARSE else StepKind.FULL
+        remaining_part = 2 * bound.id_part if parent.decision.kind is StepKind.COARSE else bound.tail_part
+        kind = StepKind.COARSE if remaining_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE else StepKind.FULL
         step = self._step.compute_direction(kind, pair_count)
         slope = max(self._step.compute_slope(step), 0.0)
         # A step spreads the margins, which raises the mean probability of the rare class.
         variance = slope / max(progress.curvature_sum, 1e-300)
-        length = 1 / (1 + math.sqrt(variance))
+        length = _choose_length(variance)
         assert state.dense.moments
         decision = IdDecision(
             kind=kind,
             is_accepted=True,
             pair_count=pair_count,
             length=length,
+            max_change=max(INITIAL_MAX_CHANGE, parent.decision.max_change * (2 if has_undershot else 0.5)),
             intercept_shift=length**2 * variance * (compute_click_rate(state.dense.moments) - 0.5),
         )
         self._step.take_step(decision, step)
@@ -183,6 +197,7 @@ class _IdRound:
         assert state.preconditioner
         needs_rebuild = (
             self._gap_estimate > _REBUILD_DECREASE
+            or (has_undershot and bool(progress.obstacle))
             or state.preconditioner.hierarchy != state.hierarchy
             or self._round_number - progress.build_round >= _MAX_PRECONDITIONER_AGE
         )
@@ -193,14 +208,17 @@ class _IdRound:
     def _backtrack(self, objective: float) -> None:
         """Move to the minimum of the parabola through the accepted point, its slope, and the rejected point."""
         accepted, (slope, _) = self._parent.progress.objective, self._get_slopes()
-        if not self._failure and abs(slope) < _MIN_PREDICTED_DECREASE * accepted:
-            self._failure = "not converged: no step lowers the objective"
         if self._failure:
             self._step.take_step(IdDecision(kind=StepKind.NONE))
             return
         length = min(max(-slope / max(2 * (objective - accepted - slope), 1e-300), 0.1), 0.5)
+        if -slope < _MIN_PREDICTED_DECREASE * accepted:
+            length = 0.0  # The next round rebuilds the preconditioner at the accepted point, and checks that point.
+        dense = replace(self._parent.dense, rejected_step_count=self._parent.dense.rejected_step_count + 1)
+        self._step.state = replace(self._step.state, dense=dense)
         self._step.take_step(IdDecision(kind=StepKind.BACKTRACK, length=length))
-        self._plan_round("a shorter step, because the last did not lower the objective", needs_coarse_hessian=True)
+        reason = "a shorter step, because the last did not lower the objective"
+        self._plan_round(reason, needs_coarse_hessian=True, needs_dense_hessian=self._parent.needs_dense_hessian)
 
     def _plan_round(self, reason: str, *, needs_coarse_hessian: bool, needs_dense_hessian: bool = False) -> None:
         state = self._step.state
@@ -222,6 +240,8 @@ class _IdRound:
         point, failure = dense.accepted.coefficients if dense.accepted else state.point.dense, self._failure
         if failure:
             remedy = f"raise max_rounds, or id_l2 from {state.id_l2:.3g}"
+            if dense.settings.l2 == 0 and dense.feature_names:
+                remedy = f"with l2 = 0 a column may separate the labels; raise l2, or {remedy}"
             failure = f"{failure}: {state.progress.obstacle or remedy}"
         decision = Decision(candidate=0 if state.decision.is_accepted else None)
         update = Update(

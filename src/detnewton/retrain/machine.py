@@ -402,6 +402,8 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
+        if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
+            raise InputError(conflict)
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
@@ -434,7 +436,7 @@ class RetrainMachine:
         )
         is_compared = served.model is not None and (settings.gate or settings.holdout_fraction > 0)
         checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if is_compared else None)
-        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors(vectors)
+        return Parent.load(encode_value(checkpoint), reference_blob).add_vectors({**vectors, **served.id_files})
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""

@@ -29,6 +29,8 @@ from detnewton.nodes.worker.profiler import Profiler
 from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.corrections import attach_id_files
+from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.summaries.anchor import build_anchor
 from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
@@ -39,6 +41,8 @@ from detnewton.scheduler.messages import SplitFailure, compute_split_key
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
+_STREAMED_ID_BYTES = 256 << 20
+"""Of streamed rows that an id round evaluates together, because each batch costs a pass over the vocabulary."""
 _POLICIES = {
     None: MemoryPolicy.STREAM,
     RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
@@ -107,7 +111,8 @@ class SplitHost:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
-        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
+        names, encoding = plan_encoding(names, settings)
+        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names)), encoding))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 
@@ -125,9 +130,10 @@ class SplitHost:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        corrections = attach_id_files(columns.corrections, request.vectors)
         for index, split in splits.items():
             try:
-                sources[index] = self._build_source(split)._replace(corrections=columns.corrections)
+                sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
@@ -283,8 +289,12 @@ class SplitHost:
             step = self._idle_id_steps.pop()
         except IndexError:
             step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
-        task = decode_value(request.id_task, IdTask)
-        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement)
+        task, pipeline = decode_value(request.id_task, IdTask), self._pipeline
+
+        def needs_memory(byte_count: int) -> bool:
+            return byte_count >= min(pipeline.memory_limit // 4, _STREAMED_ID_BYTES) and pipeline.is_streaming(scan)
+
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
         self._idle_id_steps = [step]
         return PartResult(scan.indices, contribution, id_sums=id_sums)
 
