@@ -11,7 +11,8 @@ from detnewton.storage.archive.log import VersionLog
 
 _HEARTBEAT = b"HTTP/1.1 100 Continue\r\n\r\n"
 """The only interim status that `http.client` skips."""
-_BATCH_SIZE = 100
+_BATCH_SIZE = 1000
+"""Each batch waits for one iteration of the event loop, which is long while many readers connect."""
 
 
 class HeartbeatSender:
