@@ -41,6 +41,8 @@ class ConsensusTimeouts(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     """How long a write may take before its outcome is reported as unknown."""
     unresponsive_member: float = 10.0
     """How long the etcd member may ignore requests, or wait for a quorum after a restart, before it is stopped."""
+    eviction: float = 20.0
+    """How long a replica may answer no other before it is evicted, so that a restart does not wait for it."""
 
     def __post_init__(self) -> None:
         for field, value in msgspec.structs.asdict(self).items():

@@ -45,7 +45,8 @@ _TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0
 class Cluster:
     """Create it with `open_cluster`."""
 
-    def __init__(self, directory, replica_count, seed, ports, has_pool):
+    def __init__(self, directory, replica_count, seed, ports, has_pool, timeouts=LOCAL_TIMEOUTS):
+        self.timeouts = timeouts
         self.directory = directory
         self.replicas = [f"replica-{index}" for index in range(replica_count)]
         self.history = History()
@@ -122,7 +123,7 @@ class Cluster:
             snapshots=SnapshotSettings(root=str(self.snapshots.root)),
             training=TrainingSettings(weight="weight", l2=1e-5),
             timing=_TIMING,
-            consensus=LOCAL_TIMEOUTS,
+            consensus=self.timeouts,
         )
 
     def _find_socket_owner(self, inode):
@@ -154,11 +155,11 @@ def _plan_pool(directory):
 
 
 @contextlib.asynccontextmanager
-async def open_cluster(directory, replica_count, seed, install_defect=None, has_pool=False):
+async def open_cluster(directory, replica_count, seed, install_defect=None, has_pool=False, **options):
     """Start every node. Each first calls `install_defect`, if given. All log to `directory`/nodes.log."""
     loop = asyncio.get_running_loop()
     async with contextlib.AsyncExitStack() as stack:
-        cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()), has_pool)
+        cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()), has_pool, **options)
         # The log goes through a pipe, which a full disk does not affect.
         log_reader, log_writer = map(stack.enter_context, CONTEXT.Pipe(duplex=False))
         loop.add_reader(log_reader.fileno(), lambda: cluster.append_log(os.read(log_reader.fileno(), 1 << 16)))

@@ -155,7 +155,15 @@ class Trial:
 
 
 def run_trial(
-    directory, scenario, *, replica_count=3, seed=0, has_pool=False, install_defect=None, awaits_recovery=True
+    directory,
+    scenario,
+    *,
+    replica_count=3,
+    seed=0,
+    has_pool=False,
+    install_defect=None,
+    awaits_recovery=True,
+    **options,
 ):
     """Await `scenario(trial)` on a new cluster with readers on every replica, then check the recorded history.
 
@@ -166,7 +174,7 @@ def run_trial(
 
     async def run_cluster():
         async with (
-            open_cluster(directory, replica_count, seed, install_defect, has_pool) as cluster,
+            open_cluster(directory, replica_count, seed, install_defect, has_pool, **options) as cluster,
             contextlib.aclosing(Clients(cluster, seed)) as clients,
         ):
             trial = Trial(cluster, clients)

@@ -77,7 +77,7 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
                 before_voting=catch_up_history,
             )
         )
-        history = History(identity.data_directory, consensus.peer_urls, session, config.history)
+        history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)
         ca_certificate = credentials.tls.ca_certificate_path.read_text() if credentials.tls else None
         urls = {coordinator.name: coordinator.url for coordinator in config.coordinators}
         await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))

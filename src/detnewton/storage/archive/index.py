@@ -57,6 +57,8 @@ class IndexState(Document, frozen=True, kw_only=True):
 
     They are not recorded in an entry, because the chain must not depend on the damage of one replica's copy.
     """
+    eviction_ids: dict[str, int] = msgspec.field(default_factory=dict)
+    """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
 
     def get_retained_versions(self) -> range:
         return range(self.expired_version + 1, self.version + 1)
@@ -289,7 +291,7 @@ class VersionIndex:
             complete_version = max(self.state.complete_version, expired_version)
             self.update_state(expired_version=expired_version, complete_version=complete_version)
 
-    def update_state(self, **changes: int | frozenset[str] | Head) -> None:
+    def update_state(self, **changes: int | frozenset[str] | dict[str, int] | Head) -> None:
         with self._lock:
             state = msgspec.structs.replace(self.state, **changes)
             if state != self.state:

@@ -35,6 +35,7 @@ class LocalArchive:
         self.catch_up_id: str | None = None
         self.inventory_token = uuid.uuid4().hex
         self._recovering_process_ids: deque[str] = deque(maxlen=64)
+        self._evicted_names = frozenset(index.state.eviction_ids)
         self._config = config
         self._writes: set[asyncio.Task[Any]] = set()
         self._is_closed = False
@@ -62,7 +63,14 @@ class LocalArchive:
             digest=state.digest,
             expired_version=state.expired_version,
             catch_up_id=self.catch_up_id,
+            evicted_names=self._evicted_names,
         )
+
+    async def record_evictions(self, eviction_ids: Mapping[str, int]) -> None:
+        """Acknowledgements name an evicted replica before the disk does."""
+        self._evicted_names = frozenset(eviction_ids)
+        if eviction_ids != self.index.state.eviction_ids:
+            await self.run_write(partial(self.index.update_state, eviction_ids=dict(eviction_ids)))
 
     async def take_inventory(self, process_id: str) -> BlobInventory:
         """List the blobs for a recovering replica, after changing the token: see `replication`.
@@ -74,7 +82,7 @@ class LocalArchive:
             self.inventory_token = uuid.uuid4().hex
         catch_up_id, state = self.catch_up_id, self.index.state
         digests = await asyncio.to_thread(self.index.blobs.list_digests)
-        return BlobInventory(catch_up_id, state.head, digests, state.lost_digests)
+        return BlobInventory(catch_up_id, state.head, digests, state.lost_digests, state.eviction_ids)
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""

@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 
 from detnewton.concurrency.tasks import start_task
@@ -28,20 +28,40 @@ def has_every_version(replica_count: int, caught_up_flags: Collection[bool]) -> 
     return len(caught_up_flags) == replica_count - 1 or sum(caught_up_flags) >= compute_majority(replica_count)
 
 
-async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *, is_forced: bool) -> None:
+def select_dispensable_names(
+    replica_count: int, proven_ids: Mapping[str, int], recorded_ids: Iterable[Mapping[str, int]]
+) -> set[str]:
+    """Return the evicted replicas if they hold no blob that all others may lack: see `replication`.
+
+    `proven_ids` are the evictions that are in force, and `recorded_ids` has those that each copied disk records.
+    """
+    holder_count = sum(proven_ids.items() <= ids.items() for ids in recorded_ids)
+    return set(proven_ids) if holder_count >= compute_majority(replica_count) else set()
+
+
+async def copy_from_peers(
+    archive: Archive, report_start: Callable[[], None], eviction_ids: Mapping[str, int], *, is_forced: bool
+) -> None:
     """Copy every entry, and every blob that is not on a majority of the replicas, and mark the archive as caught up.
 
     A blob that a majority lists is as safe as after its commit, so the repairer fetches it later. If one of those
     replicas then loses it, that replica's own catch-up copies it. Blobs are treated alike, committed or not.
     Unless `is_forced`, raises `HistoryUnavailableError` if the peers that were copied may lack a saved version.
-    `report_start` is called once enough peers have answered.
+    `report_start` is called once enough peers have answered. `eviction_ids` are the evictions proven to be in force.
     """
     failures: list[str] = []
-    caught_up_flags: list[bool] = []
     replica_count = len(archive.peers) + 1
-    inventories = await _fetch_inventories(archive, is_forced, failures)
-    if not is_forced:  # Too few inventories would also make every blob appear to be on a minority.
-        _check_sources(replica_count, [item.catch_up_id is not None for item in inventories.values()], failures)
+    inventories = await _fetch_inventories(archive, eviction_ids, is_forced, failures)
+
+    def check_sources(caught_up_flags: Mapping[PeerArchive, bool]) -> None:
+        if not is_forced and not _has_enough_sources(archive, eviction_ids, inventories, caught_up_flags):
+            raise HistoryUnavailableError(
+                f"waiting to copy the archive from all peers, or from {compute_majority(replica_count)} that have "
+                f"caught up: {'; '.join(failures) or 'a peer has restarted'}"
+            )
+
+    # Too few inventories would also make every blob appear to be on a minority.
+    check_sources(_get_caught_up_flags(inventories))
     cluster_id = _choose_cluster_id(archive, inventories)
     report_start()
     sources = _select_cluster_inventories(inventories, cluster_id)
@@ -57,12 +77,13 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
             await archive.copy_blobs(peer, set(remaining[:batch_length]))
             if len(remaining) > batch_length:
                 new_inventories = _select_cluster_inventories(
-                    await _fetch_inventories(archive, is_forced, []), cluster_id
+                    await _fetch_inventories(archive, eviction_ids, is_forced, []), cluster_id
                 ).values()
                 deferred_digests.update(_select_majority_digests(new_inventories, replica_count) - lost_digests)
             remaining = [digest for digest in remaining[batch_length:] if digest not in deferred_digests]
 
-    caught_up_flags += [False] * (len(inventories) - len(sources))  # A disk of another cluster counts as an empty one.
+    # A disk of another cluster counts as an empty one.
+    caught_up_flags = dict.fromkeys(inventories.keys() - sources.keys(), False)
     for peer, inventory in sources.items():
         try:
             await copy_required_blobs(peer, inventory.digests)
@@ -72,11 +93,10 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
             catch_up_id, state = inventory.catch_up_id, await peer.fetch_state()
             if archive.index.state.is_authoritative:
                 await _check_same_history(archive, peer.name, state)
-            caught_up_flags.append(catch_up_id is not None and catch_up_id == state.catch_up_id)
+            caught_up_flags[peer] = catch_up_id is not None and catch_up_id == state.catch_up_id
         except HistoryUnavailableError as error:
             failures.append(str(error))
-    if not is_forced:
-        _check_sources(replica_count, caught_up_flags, failures)
+    check_sources(caught_up_flags)
     lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
     await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
     archive.local.catch_up_id = archive.local.process_id
@@ -114,12 +134,22 @@ def _select_majority_digests(inventories: Iterable[BlobInventory], replica_count
     return {digest for digest, count in holder_counts.items() if count >= compute_majority(replica_count)}
 
 
-def _check_sources(replica_count: int, caught_up_flags: Collection[bool], failures: list[str]) -> None:
-    if not has_every_version(replica_count, caught_up_flags):
-        raise HistoryUnavailableError(
-            f"waiting to copy the archive from all peers, or from {compute_majority(replica_count)} that have "
-            f"caught up: {'; '.join(failures) or 'a peer has restarted'}"
-        )
+def _get_caught_up_flags(inventories: Mapping[PeerArchive, BlobInventory]) -> dict[PeerArchive, bool]:
+    return {peer: inventory.catch_up_id is not None for peer, inventory in inventories.items()}
+
+
+def _has_enough_sources(
+    archive: Archive,
+    eviction_ids: Mapping[str, int],
+    inventories: Mapping[PeerArchive, BlobInventory],
+    caught_up_flags: Mapping[PeerArchive, bool],
+) -> bool:
+    """`caught_up_flags` has the copied peers. A dispensable one counts as copied, and as not caught up."""
+    recorded_ids = [archive.index.state.eviction_ids, *(inventories[peer].eviction_ids for peer in caught_up_flags)]
+    replica_count = len(archive.peers) + 1
+    names = select_dispensable_names(replica_count, eviction_ids, recorded_ids)
+    flags = {peer: False for peer in archive.peers if peer.name in names} | dict(caught_up_flags)
+    return has_every_version(replica_count, [flags[peer] for peer in archive.peers if peer in flags])
 
 
 async def _check_same_history(archive: Archive, peer_name: str, state: ReplicaState) -> None:
@@ -135,7 +165,7 @@ async def _check_same_history(archive: Archive, peer_name: str, state: ReplicaSt
 
 
 async def _fetch_inventories(
-    archive: Archive, is_forced: bool, failures: list[str]
+    archive: Archive, eviction_ids: Mapping[str, int], is_forced: bool, failures: list[str]
 ) -> dict[PeerArchive, BlobInventory]:
     """Wait for enough peers, and briefly for the others, in case one of the first fails or has a corrupt file."""
     peers = {start_task(peer.fetch_inventory(archive.local.process_id)): peer for peer in archive.peers}
@@ -143,8 +173,10 @@ async def _fetch_inventories(
     pending = set(peers)
     try:
         while pending:
-            caught_up_flags = [inventory.catch_up_id is not None for inventory in inventories.values()]
-            has_enough = bool(inventories) if is_forced else has_every_version(len(peers) + 1, caught_up_flags)
+            flags = _get_caught_up_flags(inventories)
+            has_enough = bool(flags) if is_forced else _has_enough_sources(archive, eviction_ids, inventories, flags)
+            if has_enough and not is_forced and all(peers[task].name in eviction_ids for task in pending):
+                break
             timeout = _SURPLUS_PEER_TIMEOUT_SECONDS if has_enough else None
             done, pending = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             if not done:

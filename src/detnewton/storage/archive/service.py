@@ -27,11 +27,13 @@ from detnewton.storage.archive.repair import Repairer
 from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.routes import PeerRoutes
 from detnewton.storage.consensus.directory import ForeignDiskError
+from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.consensus.store import Store
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 1.0
+_EVICTION_POLL_INTERVAL_SECONDS = 0.2
 _MIN_CATCH_UP_DELAY_SECONDS = 0.01
 _MAX_CATCH_UP_DELAY_SECONDS = 0.5
 
@@ -51,12 +53,18 @@ class History:
     """Serve `get_routes`, then await `catch_up`, then let the store member vote, then enter `open_log`."""
 
     def __init__(
-        self, data_directory: Path, peer_urls: Mapping[str, str], session: aiohttp.ClientSession, config: HistoryConfig
+        self,
+        data_directory: Path,
+        peer_urls: Mapping[str, str],
+        session: aiohttp.ClientSession,
+        config: HistoryConfig,
+        evictions: Evictions | None = None,
     ) -> None:
         """Open the files under `data_directory`. `peer_urls` names the other replicas; their URLs may change."""
         self._index = VersionIndex(data_directory)
         self._index.open_for_writing()
         self._config = config
+        self._evictions = evictions
         self._local = LocalArchive(self._index, config)
         self._peers = [PeerArchive(name, peer_urls, session, config, self._index) for name in peer_urls]
         self._archive = Archive(self._local, self._peers)
@@ -107,7 +115,7 @@ class History:
         report_start()
         while True:
             try:
-                await copy_from_peers(self._archive, report_start, is_forced=force)
+                await copy_from_peers(self._archive, report_start, await self._fetch_eviction_ids(), is_forced=force)
                 break
             except ForeignDiskError as error:
                 self._catch_up_problem = str(error)
@@ -140,6 +148,7 @@ class History:
             run_periodically("watching the head", follower.follow_store, _POLL_INTERVAL_SECONDS),
             run_periodically("confirming the head", follower.confirm_periodically, _POLL_INTERVAL_SECONDS),
             run_periodically("the disk check", self._local.recheck_disk, _POLL_INTERVAL_SECONDS),
+            run_periodically("recording evictions", self._record_evictions, _EVICTION_POLL_INTERVAL_SECONDS),
             run_periodically("the catch-up", self._resume_catch_up, _POLL_INTERVAL_SECONDS),
             run_periodically("archive repair", repair_recent_versions, _POLL_INTERVAL_SECONDS),
             run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
@@ -158,6 +167,15 @@ class History:
                 await appender.finish_indexing()
             await asyncio.gather(*tasks, *(peer.cancel_uploads() for peer in self._peers), return_exceptions=True)
             await self._local.close()
+
+    async def _fetch_eviction_ids(self) -> Mapping[str, int]:
+        """The proof makes every replica read its etcd log, so it is requested only if this disk records an eviction."""
+        return await self._evictions.fetch_proven_ids() if self._evictions and self._index.state.eviction_ids else {}
+
+    async def _record_evictions(self) -> None:
+        if self._evictions and self._evictions.applied_ids is not None:
+            with suppress(HistoryUnavailableError):  # The disk's problem is reported.
+                await self._local.record_evictions(self._evictions.applied_ids)
 
     async def _resume_catch_up(self) -> None:
         if self._catch_up_problem is not None and self._local.disk_problem is None:

@@ -33,6 +33,8 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     expired_version: int
     catch_up_id: str | None
     """Identifies the process once it has caught up. While this is None, the replica's disk may be old or empty."""
+    evicted_names: frozenset[str] = frozenset()
+    """The replicas whose acknowledgements do not count together with this one."""
 
 
 class EntryPage(msgspec.Struct, frozen=True):
@@ -45,4 +47,6 @@ class BlobInventory(msgspec.Struct, frozen=True):
     head: Head
     digests: set[Digest]
     lost_digests: frozenset[Digest]
+    """As in `IndexState`."""
+    eviction_ids: dict[str, int] = {}
     """As in `IndexState`."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -20,6 +20,7 @@ from detnewton.storage.consensus.etcd.comparison import open_comparer
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.recovery.admissions import Admissions
+from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.recovery.routes import build_routes
 from detnewton.storage.consensus.recovery.state import MemberState
@@ -37,6 +38,7 @@ class Consensus:
     """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
     peer_urls: Mapping[str, str] = field(default_factory=dict)
     """The other replicas' URLs by name. The mapping changes when a replica moves."""
+    evictions: Evictions | None = None
     _member_state: MemberState | None = None
     _separator: LeaderSeparator | None = None
 
@@ -115,22 +117,17 @@ async def _open_replicated(
             store.has_copied_database = member.database_origin.is_copy
             supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting)
             admissions = Admissions(store, peers, comparer)
-            routes = build_routes(supervisor.read_report, admissions, comparer, peers, config.timeouts.write)
+            evictions = Evictions(store, peers, admissions, supervisor.state, member, config.timeouts)
+            routes = build_routes(supervisor.read_report, admissions, evictions, comparer, peers, config.timeouts.write)
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
             separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)
-
-            async def restore_voter_count() -> None:
-                if supervisor.state.is_raft_leader:
-                    await admissions.restore_voter_count()
-
-            async with (
-                run_in_background(supervisor.supervise_member()),
-                run_in_background(
-                    run_periodically("adding voters", restore_voter_count, config.timeouts.raft_election)
-                ),
-            ):
-                try:
-                    yield Consensus(store, election, routes, peers.urls, supervisor.state, separator)
-                finally:
-                    await supervisor.runner.transfer_leadership()
+            interval = config.timeouts.raft_election
+            async with AsyncExitStack() as stack:
+                stack.push_async_callback(peers.cancel_probes)
+                await stack.enter_async_context(run_in_background(supervisor.supervise_member()))
+                await stack.enter_async_context(
+                    run_in_background(run_periodically("updating the voters", evictions.update_evictions, interval))
+                )
+                stack.push_async_callback(supervisor.runner.transfer_leadership)
+                yield Consensus(store, election, routes, peers.urls, evictions, supervisor.state, separator)

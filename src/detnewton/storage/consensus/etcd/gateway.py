@@ -9,15 +9,13 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
+from detnewton.storage.consensus.etcd.placeholders import PLACEHOLDER_URL_PREFIX, parse_evicted_name
 from detnewton.storage.consensus.store import StoreError
 
 T = TypeVar("T")
 
 SOCKET_NAME = "client:0"
 """etcd requires the form HOST:PORT even for a socket, which it creates in its working directory."""
-
-PLACEHOLDER_URL_PREFIX = "unixs://placeholder-"
-"""Of the peer URL of a voter that never starts. It names a socket that does not exist."""
 
 
 class GatewayError(StoreError):
@@ -76,6 +74,15 @@ class Member(msgspec.Struct, rename={"member_id": "ID", "peer_urls": "peerURLs",
     @property
     def is_placeholder(self) -> bool:
         return self.peer_urls[0].startswith(PLACEHOLDER_URL_PREFIX)
+
+    @property
+    def evicted_name(self) -> str | None:
+        """The replica whose eviction this placeholder records."""
+        return None if self.is_learner else parse_evicted_name(self.peer_urls[0])
+
+    @property
+    def is_pending_eviction(self) -> bool:
+        return self.is_learner and self.is_placeholder
 
 
 class MemberList(msgspec.Struct):

@@ -20,8 +20,11 @@ class _ChangeType(IntEnum):
 
 def replay_membership(
     initial_voter_ids: Iterable[int], store_json: bytes, changes: Iterable[Message]
-) -> frozenset[int]:
-    """Return the voters after the `ConfChange` messages. `store_json` is the snapshot's version 2 store, or empty."""
+) -> dict[int, str]:
+    """Return the peer URLs of the voters, by id, after the `ConfChange` messages.
+
+    `store_json` is the snapshot's version 2 store. If it is empty, so are the URLs of `initial_voter_ids`.
+    """
     voter_ids = set(initial_voter_ids)
     peer_urls, removed_ids = _decode_members(store_json)
     for change in changes:
@@ -40,7 +43,7 @@ def replay_membership(
             peer_urls[member_id] = urls
             if change_type == _ChangeType.ADD_VOTER:
                 voter_ids.add(member_id)
-    return frozenset(voter_ids - removed_ids)
+    return {member_id: min(peer_urls.get(member_id, ()), default="") for member_id in voter_ids - removed_ids}
 
 
 def _decode_members(store_json: bytes) -> tuple[dict[int, set[str]], set[int]]:

@@ -45,3 +45,17 @@ def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
         if byte < 0x80:
             return value, offset + index + 1
     raise ValueError(f"the varint at offset {offset} is not terminated")
+
+
+def encode_message(*values: int | bytes) -> bytes:
+    """Encode `values` as the fields 1, 2 and so on."""
+    return b"".join(
+        _encode_varint(number << 3) + _encode_varint(value)
+        if isinstance(value, int)
+        else _encode_varint(number << 3 | 2) + _encode_varint(len(value)) + value
+        for number, value in enumerate(values, 1)
+    )
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)

@@ -47,6 +47,7 @@ _PAGE_SIZE = 256
 _OVERTAKING_LIMIT = 4
 """Without an election, a single read may overtake a proposal that is merely slow."""
 _RECONNECT_INTERVAL = 0.05
+_EVICTION_POLL_INTERVAL = 0.01
 COPY_PROBLEM = "etcd has received the database of another replica, which no majority has confirmed yet"
 
 # etcd appends a transaction to the Raft log if either branch contains a write. This one deletes a key that never
@@ -175,9 +176,14 @@ class EtcdStore(Store):
 
         `Admissions` avoids that state, but etcd has no conditional membership change, so two replicas can race into it.
         The first request after it fails too, because it may have been committed before a voter was added.
+        During an eviction, the quorum may have included the removed member, until the change that ends it commits.
         """
         if self._minimum_voter_count:
-            voter_count = sum(not member.is_learner for member in await self.gateway.list_members())
+            members = await self.gateway.list_members()
+            while any(member.is_pending_eviction for member in members):
+                await asyncio.sleep(_EVICTION_POLL_INTERVAL)
+                members = await self.gateway.list_members()
+            voter_count = sum(not member.is_learner for member in members)
             had_enough, self._has_enough_voters = self._has_enough_voters, voter_count >= self._minimum_voter_count
             if not (had_enough and self._has_enough_voters):
                 raise GatewayError(f"etcd had fewer than {self._minimum_voter_count} voters")

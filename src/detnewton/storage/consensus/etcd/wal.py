@@ -15,8 +15,10 @@ import google_crc32c
 import msgspec
 from msgspec.structs import replace
 
+from detnewton.files import create_directory, sync_path, write_atomically
 from detnewton.storage.consensus.etcd.membership import replay_membership
-from detnewton.storage.consensus.etcd.protobuf import Message
+from detnewton.storage.consensus.etcd.placeholders import PLACEHOLDER_URL_PREFIX, parse_evicted_name
+from detnewton.storage.consensus.etcd.protobuf import Message, encode_message
 
 _FRAME_HEADER = struct.Struct("<Q")
 _SECTOR_SIZE = 512
@@ -30,6 +32,7 @@ class _RecordType(IntEnum):
     METADATA = 1
     ENTRY = 2
     HARD_STATE = 3
+    CHECKSUM = 4
     SNAPSHOT = 5
 
 
@@ -43,6 +46,12 @@ class LogState(msgspec.Struct, frozen=True):
     """The voting members as of `commit_index`."""
     snapshot_index: int = 0
     """As the leader, the member sends its database instead of its log to a member that is behind this index."""
+    voter_urls: dict[int, str] = {}
+    """The peer URLs, by id, of the voters as of `commit_index` or of `last_index`, except placeholders."""
+    eviction_ids: dict[str, int] = {}
+    """The placeholders' ids by replica name, for committed evictions that no later entry ends, committed or not."""
+    membership_position: tuple[int, int] = (0, 0)
+    """A log at or beyond this position has every membership change up to `commit_index`."""
 
     @property
     def position(self) -> tuple[int, int]:
@@ -141,9 +150,9 @@ class LogReader:
 
 
 def _apply_appended_records(state: LogState, appended: _LogSegment) -> LogState | None:
-    """Return None if a record is neither an entry nor a hard state."""
+    """Return None if a record is a membership change, or neither an entry nor a hard state."""
     for record_type, content in reversed(list(appended.read_backwards())):
-        if record_type == _RecordType.ENTRY:
+        if record_type == _RecordType.ENTRY and content.get_integer(1) != _CONFIGURATION_ENTRY:
             state = replace(state, last_term=content.get_integer(2), last_index=content.get_integer(3))
         elif record_type == _RecordType.HARD_STATE:
             state = replace(state, commit_index=max(state.commit_index, content.get_integer(3)))
@@ -159,10 +168,28 @@ def _read_whole_state(data_directory: Path, paths: list[Path], newest: _LogSegme
     commit_index, snapshot, entries = _read_since_snapshot(_read_backwards(newest, paths[:-1]))
     snapshot_position = (snapshot.get_integer(2), snapshot.get_integer(1))
     last_term, last_index = (entries[-1].get_integer(2), entries[-1].get_integer(3)) if entries else snapshot_position
-    committed = [entry for entry in entries if entry.get_integer(3) <= commit_index]
-    voter_ids = _read_voter_ids(data_directory, snapshot, committed)
-    cluster_id, member_id = metadata.get_integer(2), metadata.get_integer(1)
-    return LogState(cluster_id, member_id, last_term, last_index, commit_index, voter_ids, snapshot_position[1])
+    changes = [entry for entry in entries if entry.get_integer(1) == _CONFIGURATION_ENTRY]
+    committed = [entry for entry in changes if entry.get_integer(3) <= commit_index]
+    voters, last_voters = (_read_voters(data_directory, snapshot, items) for items in (committed, changes))
+    return LogState(
+        metadata.get_integer(2),
+        metadata.get_integer(1),
+        last_term,
+        last_index,
+        commit_index,
+        frozenset(voters),
+        snapshot_position[1],
+        *split_voters(voters, last_voters),
+        (committed[-1].get_integer(2), committed[-1].get_integer(3)) if committed else snapshot_position,
+    )
+
+
+def split_voters(committed: dict[int, str], last: dict[int, str]) -> tuple[dict[int, str], dict[str, int]]:
+    """Return `voter_urls` and `eviction_ids` from the voters' URLs as of the commit index and of the last index."""
+    return (
+        {key: url for key, url in (committed | last).items() if not url.startswith(PLACEHOLDER_URL_PREFIX)},
+        {name: key for key, url in committed.items() if key in last and (name := parse_evicted_name(url))},
+    )
 
 
 def _read_backwards(newest: _LogSegment, older_paths: list[Path]) -> Iterator[tuple[int, Message]]:
@@ -197,15 +224,43 @@ def _read_since_snapshot(records: Iterator[tuple[int, Message]]) -> tuple[int, M
     return commit_index, snapshot, [entry for entry in reversed(entries) if entry.get_integer(3) > snapshot_index]
 
 
-def _read_voter_ids(data_directory: Path, snapshot: Message, entries: list[Message]) -> frozenset[int]:
+def _read_voters(data_directory: Path, snapshot: Message, entries: list[Message]) -> dict[int, str]:
     """The log's snapshot record has no peer URLs, and has the `ConfState` only since etcd 3.5. Its file has both."""
-    changes = [entry.get_message(4) for entry in entries if entry.get_integer(1) == _CONFIGURATION_ENTRY]
+    changes = [entry.get_message(4) for entry in entries]
     index, term = snapshot.get_integer(1), snapshot.get_integer(2)
-    if index == 0 or (snapshot.get_bytes(3) and not changes):
-        return replay_membership(snapshot.get_message(3).get_integers(1), b"", changes)
-    path = data_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap"
+    voter_ids, store_json = snapshot.get_message(3).get_integers(1), b""
+    if index > 0:
+        try:
+            content = _read_snapshot_file(data_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap")
+            voter_ids, store_json = content.get_message(2).get_message(1).get_integers(1), content.get_bytes(1)
+        except (OSError, ValueError):
+            if changes or not voter_ids:
+                raise
+    return replay_membership(voter_ids, store_json, changes)
+
+
+def _read_snapshot_file(path: Path) -> Message:
     envelope = Message(path.read_bytes())
     if google_crc32c.value(envelope.get_bytes(2)) != envelope.get_integer(1):
         raise ValueError(f"{path.name} does not match its checksum")
-    content = envelope.get_message(2)
-    return replay_membership(content.get_message(2).get_message(1).get_integers(1), content.get_bytes(1), changes)
+    return envelope.get_message(2)
+
+
+def create_empty_log(data_directory: Path, cluster_id: int, member_id: int) -> None:
+    """Write the log that etcd itself creates for a joining member, before that has received an entry."""
+    records = {
+        _RecordType.CHECKSUM: b"",
+        _RecordType.METADATA: encode_message(member_id, cluster_id),
+        _RecordType.SNAPSHOT: encode_message(0, 0),
+    }
+    segment, checksum = b"", 0
+    for record_type, content in records.items():
+        checksum = google_crc32c.extend(checksum, content)
+        record = encode_message(record_type, checksum, content)
+        padding = -len(record) % 8
+        segment += _FRAME_HEADER.pack(len(record) | ((0x80 | padding) << 56 if padding else 0))
+        segment += record + bytes(padding)
+    temporary_directory = data_directory / "member" / "wal.tmp"
+    create_directory(temporary_directory)
+    write_atomically(temporary_directory / f"{0:016x}-{0:016x}.wal", segment, mode=0o600)
+    sync_path(temporary_directory.rename(temporary_directory.with_suffix("")).parent)

@@ -1,19 +1,28 @@
-"""Membership changes that a voter makes on behalf of a returning replica.
+"""Membership changes that a voter makes on behalf of a returning or a silent replica.
 
 Of N configured replicas, at least N - 1 are voters, so that etcd's quorum is a majority of all N. If a second replica
 must leave the voters, a placeholder that never starts first stands in for the one that has not returned.
+
+An eviction replaces a replica's member by a placeholder that names the replica, and its next admission removes that.
+The member may still run, and Raft counts it until its leader has applied the removal, which only the next membership
+change proves. So the placeholder is a learner from before the removal until after it, while the store confirms nothing.
 """
 
 import asyncio
 import itertools
+import logging
 import time
+from collections.abc import Mapping
 
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
-from detnewton.storage.consensus.etcd.gateway import PLACEHOLDER_URL_PREFIX, Member, MemberList
+from detnewton.storage.consensus.etcd.gateway import Member, MemberList
+from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, build_placeholder_url
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
-from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase
+from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase, Report
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
+
+logger = logging.getLogger(__name__)
 
 _RESERVATION_SECONDS = 1.0
 """How long an admitted replica keeps the learner slot before its report must show that it is learning."""
@@ -45,14 +54,8 @@ class Admissions:
             # The caller is about to discard its database for that of etcd's leader.
             await self._require_equal_database((await self._store.gateway.get_status()).leader)
             await self._require_current_request(request)
-            for member in [member for member in members if member.is_learner]:
-                members = await self._remove_member(member)
-            for member in [m for m in members if m.name == name or request.peer_url in m.peer_urls]:
-                await self._add_placeholders(self._replica_count)
-                members = await self._remove_member(member)
-            for member in [member for member in members if member.is_placeholder]:
-                if _count_voters(members) >= self._replica_count:
-                    members = await self._remove_member(member)
+            former = [m for m in members if name in (m.name, m.evicted_name) or request.peer_url in m.peer_urls]
+            await self._vacate_voter(members, former)
             # etcd derives the identifier from the URL and the current second, so it refuses a quick repetition.
             members = await self._call_cluster("add", {"peerURLs": [request.peer_url], "isLearner": True})
             self._admission_times = {name: time.monotonic()}
@@ -67,17 +70,56 @@ class Admissions:
             await self._require_equal_database(member_id)
             await self._call_cluster("promote", {"ID": str(member_id)})
 
+    async def evict_replica(self, name: str) -> None:
+        """Replace the member of the silent replica `name`, unless another replica is rejoining."""
+        async with self._lock:
+            reports = await self._peers.collect_reports()
+            members = await self._call_cluster("list", {})
+            if name in reports or self._list_learning_names(reports) or any(m.evicted_name == name for m in members):
+                return
+            members = await self._vacate_voter(members, [])
+            for member in [member for member in members if member.name == name]:
+                await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)], "isLearner": True})
+                await self._add_placeholders(self._replica_count)
+                members = await self._vacate_voter(await self._remove_member(member), [])
+            if _count_voters(members) < self._replica_count:
+                await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)]})
+                logger.warning("evicted replica %s, which does not answer. It rejoins when it returns", name)
+
     async def restore_voter_count(self) -> None:
-        """Add the voters that concurrent admissions through different sponsors have left missing."""
-        if _count_voters(await self._store.list_members()) < self._replica_count - 1:
+        """Undo what concurrent changes have left: too few voters, or surplus placeholders."""
+        members = await self._store.list_members()
+        if _count_voters(members) < self._replica_count - 1 or self._find_surplus_member(members):
             async with self._lock:
+                if surplus := self._find_surplus_member(await self._call_cluster("list", {})):
+                    await self._add_placeholders(self._replica_count)
+                    await self._remove_member(surplus)
                 await self._add_placeholders(self._replica_count - 1)
+
+    def _find_surplus_member(self, members: list[Member]) -> Member | None:
+        names = {member.name for member in members}
+        surplus = [member for member in members if member.evicted_name in names or member.is_pending_eviction]
+        if _count_voters(members) > self._replica_count:
+            surplus += [member for member in members if member.is_placeholder and not member.evicted_name]
+        return next(iter(surplus), None)
+
+    async def _vacate_voter(self, members: list[Member], former_members: list[Member]) -> list[Member]:
+        """Remove any learner and `former_members`, and leave room for one voter."""
+        for member in [member for member in members if member.is_learner]:
+            members = await self._remove_member(member)
+        for member in [member for member in former_members if not member.is_learner]:
+            await self._add_placeholders(self._replica_count)
+            members = await self._remove_member(member)
+        for member in [member for member in members if member.is_placeholder and not member.evicted_name]:
+            if _count_voters(members) >= self._replica_count:
+                members = await self._remove_member(member)
+        return members
 
     async def _add_placeholders(self, voter_count: int) -> None:
         """Concurrent callers choose the same URL, which etcd accepts only once."""
         members = await self._call_cluster("list", {})
         while _count_voters(members) < voter_count:
-            urls = (f"{PLACEHOLDER_URL_PREFIX}{index}:0" for index in itertools.count())
+            urls = map(build_placeholder_url, itertools.count())
             url = next(url for url in urls if not any(url in member.peer_urls for member in members))
             members = await self._call_cluster("add", {"peerURLs": [url]})
 
@@ -99,14 +141,15 @@ class Admissions:
             raise PeerError(comparison.describe_failure())
 
     async def _check_learner_slot(self, name: str) -> None:
-        """etcd allows one learner. It is evicted only if its replica has stopped learning."""
-        now = time.monotonic()
-        learners = {other for other, since in self._admission_times.items() if now - since < _RESERVATION_SECONDS}
-        if not learners - {name}:
-            reports = await self._peers.collect_reports()
-            learners = {other for other, report in reports.items() if report.phase is Phase.LEARNING}
-        if others := learners - {name}:
+        """etcd allows one learner. It is removed only if its replica has stopped learning."""
+        others = self._list_learning_names({}) - {name}
+        if others := others or self._list_learning_names(await self._peers.collect_reports()) - {name}:
             raise PeerError(f"replica {others.pop()} is catching up first")
+
+    def _list_learning_names(self, reports: Mapping[str, Report]) -> set[str]:
+        now = time.monotonic()
+        admitted = {name for name, since in self._admission_times.items() if now - since < _RESERVATION_SECONDS}
+        return admitted | {name for name, report in reports.items() if report.phase is Phase.LEARNING}
 
     async def _call_cluster(self, method: str, body: dict[str, object]) -> list[Member]:
         # The list must be current. And Raft silently drops a change until its leader has applied the previous one.

@@ -31,6 +31,8 @@ class Disk(msgspec.Struct, frozen=True):
     """Whether the supervisor has run since the member last voted, so that the disk cannot be an old copy."""
     has_copied_database: bool = False
     """Whether the database came from another member, and has not been confirmed since."""
+    peer_url: str | None = None
+    """At which the replica's member runs. It identifies that member if the disk does not."""
 
     @property
     def is_blank(self) -> bool:
@@ -56,6 +58,14 @@ class Report(msgspec.Struct, frozen=True):
     etcd_release: EtcdRelease | None = None
     quorum_round_trip_seconds: float | None = None
     """To the farthest replica of its nearest majority, or None if it reaches no majority."""
+    silent_seconds: dict[str, float] = {}
+    """For how long each replica that did not answer the last request has answered none."""
+
+
+class LogReport(msgspec.Struct, frozen=True):
+    name: str
+    disk: Disk
+    """As read after the request arrived, in any phase."""
 
 
 class Caller(msgspec.Struct, frozen=True):

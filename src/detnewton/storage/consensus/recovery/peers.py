@@ -10,6 +10,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
 from detnewton.security.http import describe_request_error
@@ -44,14 +45,51 @@ class Peers:
         self._round_trips: dict[str, deque[float]] = {
             name: deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT) for name in self.urls
         }
+        self.evicted_names: set[str] = set()
+        """As far as this replica knows. It only decides which requests are awaited."""
+        self._names = [replica.name for replica in config.replicas]
+        self._last_reports: dict[str, Report] = {}
+        """Of the replicas that answered the last request."""
+        self._silent_intervals: dict[str, tuple[float, float]] = {}
+        """Of the others: the monotonic start times of the first and the last unanswered request."""
+        self._probes: dict[str, asyncio.Task[Report | None]] = {}
         self._majority = config.majority
         self._session = session
         self._timeouts = config.timeouts
 
     async def collect_reports(self) -> dict[str, Report]:
-        """Return the reports of the replicas that answer. Each request also announces this replica's URL."""
-        reports = await asyncio.gather(*map(self.fetch_report, self.urls))
+        """Return the reports of the replicas that answer. Each request also announces this replica's URL.
+
+        An evicted replica is not awaited until it has answered again, because a lost machine costs a whole timeout.
+        """
+        skipped_names = (self.evicted_names & self.urls.keys()) - self._last_reports.keys()
+        for name in skipped_names:
+            if name not in self._probes or self._probes[name].done():
+                self._probes[name] = start_task(self.fetch_report(name))
+        reports = await asyncio.gather(*(self.fetch_report(name) for name in self.urls if name not in skipped_names))
         return {report.name: report for report in reports if report}
+
+    async def cancel_probes(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await asyncio.gather(*self._probes.values(), return_exceptions=True)
+
+    def list_replica_names(self) -> list[str]:
+        return self._names
+
+    def get_silent_seconds(self) -> dict[str, float]:
+        return {name: last_time - first_time for name, (first_time, last_time) in self._silent_intervals.items()}
+
+    def list_silent_names(self) -> list[str]:
+        """Return the replicas that no answering replica reaches, and that one has not for the eviction timeout."""
+        views = [self.get_silent_seconds(), *(report.silent_seconds for report in self._last_reports.values())]
+        names = [name for name in self.urls if all(name in view for view in views)]
+        return [name for name in names if max(view[name] for view in views) >= self._timeouts.eviction]
+
+    def expire_silent_replicas(self) -> None:
+        """A forced recovery declares the absent replicas lost, so their eviction needs no further timeout."""
+        for name, (first_time, last_time) in self._silent_intervals.items():
+            self._silent_intervals[name] = (first_time - self._timeouts.eviction, last_time)
 
     def get_round_trip(self, name: str) -> float:
         """Return the seconds of the fastest recent request for a report, or infinity if the last one failed."""
@@ -122,10 +160,17 @@ class Peers:
             self._round_trips[name].append(time.monotonic() - start_time)
         except _IncompatiblePeerError:
             self.incompatible_names.add(name)
+            self._silent_intervals.pop(name, None)
             return None
         except PeerError as error:
             logger.debug("%s", error)
             report = None
             self._round_trips[name].clear()
         self.incompatible_names.discard(name)
-        return report if report and report.name == name else None
+        if report and report.name == name:
+            self._last_reports[name] = report
+            self._silent_intervals.pop(name, None)
+            return report
+        self._last_reports.pop(name, None)
+        self._silent_intervals[name] = (self._silent_intervals.get(name, (start_time,))[0], start_time)
+        return None

@@ -10,6 +10,13 @@ may be old or empty. There are two proofs that the next leader has it.
 2. Every replica has reported, so the greatest log has the write. The members with that log start, and so do just enough
    members with older logs to complete a quorum. These never form a quorum among themselves, so the greatest log wins.
 
+Rule 2 needs no report from a replica that the greatest log shows as evicted, if a majority of the disks has that entry.
+Every later entry, a readmission included, was then stored by a majority without that replica. Its member may still run
+from a log that precedes the eviction, but too few disks are old enough to vote for it.
+
+An evicted replica has no vote, so a lost disk can leave too few voters. That voter then starts from an empty log under
+its former id, which rule 2 treats like any other old disk.
+
 Replicas plan from different views. A replica therefore reports the phase STARTING, and then plans again before it
 starts its member: of any members that could form a quorum of older logs, the last to report sees all the others. A
 starting member may acknowledge writes, so its log is read again for every report.
@@ -48,6 +55,8 @@ class Resume:
     """Whether a database that it has received, or will receive, counts as its own."""
     witness_names: frozenset[str] = field(default=frozenset(), compare=False)
     """The replicas that can follow the log with their own databases, so that this start sends them no copy."""
+    empty_log: LogState | None = None
+    """If set, it first replaces the data on disk."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -140,12 +149,22 @@ def _plan_restart(
     name: str, names: Sequence[str], reports: Mapping[str, Report], disks: Mapping[str, Disk]
 ) -> Resume | Wait:
     logs = _get_cluster_logs(disks)
-    newest = max(logs.values(), key=lambda log: (log.position, log.commit_index), default=None)
+    newest = _find_newest_log(logs)
     voter_ids = newest.voter_ids if newest else frozenset()
     voters = {other: log for other, log in logs.items() if log.member_id in voter_ids and not disks[other].defect}
-    usable = [other for other in voters if not disks[other].start_problem]
     majority, quorum_size = compute_majority(len(names)), compute_majority(len(voter_ids or names))
-    summary = "; ".join(_describe_disk(other, disks.get(other)) for other in names if other not in usable)
+    # A member that was evicted while it started may still run, like one that has not reported.
+    former = {other for other, log in logs.items() if log.member_id not in voter_ids}
+    empty_logs = _build_empty_logs(newest, disks, voters) if newest and len(voters) < quorum_size else {}
+    running = {other for other in former - empty_logs.keys() if reports[other].phase is Phase.STARTING}
+    known_disks = {other: disk for other, disk in disks.items() if other not in running}
+    has_all_reports = known_disks.keys() | find_proven_evictions(names, known_disks).keys() >= set(names)
+    summary = "; ".join(
+        _describe_disk(other, disks.get(other)) for other in names if other not in voters or disks[other].start_problem
+    )
+    voters |= empty_logs
+    disks = {**disks, **{other: Disk(log, None, disks[other].start_problem) for other, log in empty_logs.items()}}
+    usable = [other for other in voters if not disks[other].start_problem]
     if len(usable) < quorum_size:
         return Wait(f"no quorum: {quorum_size} replicas with data are needed, but {summary}")
     continuous = {other for other in voters if disks[other].is_continuous}
@@ -163,7 +182,7 @@ def _plan_restart(
     ranking = sorted(usable, key=lambda other: (voters[other].position, other), reverse=True)
     best = voters[ranking[0]]
     is_proven = (
-        len(disks) == len(names)
+        has_all_reports
         and len(voters) >= majority
         and all(log.position <= best.position for log in voters.values())
         and all(log.commit_index <= best.last_index for log in logs.values())
@@ -194,7 +213,46 @@ def _plan_restart(
     # An intact disk can fall behind once a copy completes the quorum, but it has every entry up to that copy.
     copy_index = min((voters[other].snapshot_index for other in copies), default=snapshot_index)
     originals = [other for other in usable if other not in copies and voters[other].last_index >= copy_index]
-    return Resume(name in copies | lagging and (is_forced or len(originals) < majority), witness_names)
+    accepts_copy = name in copies | lagging and (is_forced or len(originals) < majority)
+    return Resume(accepts_copy, witness_names, empty_logs.get(name))
+
+
+def find_proven_evictions(names: Collection[str], disks: Mapping[str, Disk]) -> Mapping[str, int]:
+    """Return the `eviction_ids` of the greatest log, if `disks` prove that it has every committed entry."""
+    logs = _get_cluster_logs(disks)
+    newest = _find_newest_log(logs)
+    if newest is None or set(names) - disks.keys() - newest.eviction_ids.keys():
+        return {}
+    holder_count = sum(log.position >= newest.membership_position for log in logs.values())
+    # etcd has no conditional membership change, so a delayed eviction can name a replica that votes again.
+    has_all_voters = len(_match_voters(newest, disks)) == len(newest.voter_urls)
+    return newest.eviction_ids if has_all_voters and holder_count >= compute_majority(len(names)) else {}
+
+
+def _find_newest_log(logs: Mapping[str, LogState]) -> LogState | None:
+    return max(logs.values(), key=lambda log: (log.position, log.commit_index), default=None)
+
+
+def _match_voters(newest: LogState, disks: Mapping[str, Disk]) -> dict[int, str]:
+    """Return the replicas' names by voter id. A disk that is no voter's is matched by its peer URL."""
+    names = {disk.log.member_id: name for name, disk in disks.items() if disk.log}
+    names = {member_id: name for member_id, name in names.items() if member_id in newest.voter_urls}
+    unmatched = {disk.peer_url: name for name, disk in disks.items() if name not in names.values()}
+    return {member_id: unmatched[url] for member_id, url in newest.voter_urls.items() if url in unmatched} | names
+
+
+def _build_empty_logs(
+    newest: LogState, disks: Mapping[str, Disk], voters: Mapping[str, LogState]
+) -> dict[str, LogState]:
+    """Return a log for each voter that has lost its own, unless those could have committed an entry by themselves."""
+    lost_ids = newest.voter_urls.keys() - {log.member_id for log in voters.values() if log.last_index}
+    if len(lost_ids) >= compute_majority(len(newest.voter_ids)):
+        return {}
+    return {
+        name: LogState(newest.cluster_id, member_id, 0, 0, 0, frozenset())
+        for member_id, name in _match_voters(newest, disks).items()
+        if name not in voters and member_id in newest.voter_ids
+    }
 
 
 def _has_quorum(logs: Collection[LogState]) -> bool:

@@ -12,7 +12,8 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.compatibility import build_refusal_route
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, WitnessRequest
 from detnewton.storage.consensus.recovery.admissions import Admissions
-from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Caller, PromotionRequest, Report
+from detnewton.storage.consensus.recovery.evictions import Evictions
+from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Caller, LogReport, PromotionRequest, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, Peers
 
 T = TypeVar("T")
@@ -21,6 +22,7 @@ T = TypeVar("T")
 def build_routes(
     read_report: Callable[[], Awaitable[Report]],
     admissions: Admissions,
+    evictions: Evictions,
     comparer: DatabaseComparer,
     peers: Peers,
     timeout_seconds: float,
@@ -34,6 +36,10 @@ def build_routes(
             moves[caller.name] = start_task(peers.follow_move(caller))
             moves[caller.name].add_done_callback(lambda _: moves.pop(caller.name))
         return await read_report()
+
+    async def read_log_report(caller: Caller) -> LogReport:
+        peers.check_caller(caller)
+        return await evictions.read_log_report()
 
     async def promote_learner(request: PromotionRequest) -> None:
         await admissions.promote_learner(request.member_id)
@@ -53,6 +59,7 @@ def build_routes(
 
     return [
         build_route("report", Caller, exchange_report),
+        build_route("log", Caller, read_log_report),
         build_route("admission", AdmissionRequest, admissions.admit_learner),
         build_route("promotion", PromotionRequest, promote_learner),
         build_route("witness", WitnessRequest, comparer.is_witness),

@@ -13,6 +13,7 @@ from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, Databa
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberList, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess, lacks_space
 from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, EtcdStore
+from detnewton.storage.consensus.etcd.wal import create_empty_log
 from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Resume, must_stop_for_restart
@@ -64,9 +65,13 @@ class MemberRunner:
             self._state.update_report(phase=Phase.LEARNING, disk=None)
         else:
             self._state.update_report(phase=Phase.STARTING)
-        if initial_cluster := self._get_initial_cluster(start):
+        empty_log = start.empty_log if isinstance(start, Resume) else None
+        if (initial_cluster := self._get_initial_cluster(start)) or empty_log:
             self._state.voter_status = self._state.defect = self._state.start_failure = None
             await asyncio.to_thread(self._member.delete_data)
+            if empty_log:
+                directory = self._member.data_directory
+                await asyncio.to_thread(create_empty_log, directory, empty_log.cluster_id, empty_log.member_id)
         elif isinstance(start, Resume) and start.accepts_copy:
             self._member.database_origin.stop_tracking()
         else:

@@ -62,6 +62,7 @@ class MemberSupervisor:
 
     async def read_report(self) -> Report:
         """Return the report for a peer. A starting member may have acknowledged writes since its disk was inspected."""
+        self.state.update_report(silent_seconds=self._peers.get_silent_seconds())
         if self.state.report.phase is not Phase.STARTING:
             return self.state.report
         disk = await self._inspections.read_shared(None)
@@ -90,8 +91,10 @@ class MemberSupervisor:
         await asyncio.to_thread(self._member.database_origin.restore_link)
         disk = await asyncio.to_thread(self._inspect_disk)
         cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
-        if disk.log is None:  # This member cannot start, so the others need not wait for the repair.
+        if disk.log is None:  # The others need not wait for the repair to learn that.
             self.state.update_report(disk=disk)
+        else:
+            self._peers.evicted_names = set(disk.log.eviction_ids)
         if not disk.is_continuous:
             try:
                 await self._repair_other_data()
@@ -126,6 +129,9 @@ class MemberSupervisor:
             await asyncio.sleep(min(_MINIMUM_INTERVAL + waited_seconds / 20, _MAXIMUM_INTERVAL))
 
     def _inspect_disk(self) -> Disk:
+        return replace(self._read_disk(), peer_url=self._member.peer_url)
+
+    def _read_disk(self) -> Disk:
         try:
             log = self._log_reader.read_state()
         except (ValueError, OSError) as error:
@@ -180,6 +186,8 @@ class MemberSupervisor:
     async def _plan_from_reports(self) -> Plan:
         name = self.state.report.name
         reports = await self._peers.collect_reports() | {name: self.state.report}
+        if any(report.is_forced for report in reports.values()):
+            self._peers.expire_silent_replicas()
         return plan_start(name, self._names, reports, self._peers.incompatible_names)
 
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:

@@ -1,0 +1,85 @@
+"""Evicts silent replicas, and tells the archive which are evicted. `planning` has the rule that relies on it."""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+
+from detnewton.concurrency.coalescing import ReadCoalescer
+from detnewton.config.consensus import ConsensusTimeouts
+from detnewton.storage.consensus.etcd.member import EtcdMember
+from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.etcd.wal import read_log_state
+from detnewton.storage.consensus.recovery.admissions import Admissions
+from detnewton.storage.consensus.recovery.messages import Disk, LogReport
+from detnewton.storage.consensus.recovery.peers import PeerError, Peers
+from detnewton.storage.consensus.recovery.planning import find_proven_evictions
+from detnewton.storage.consensus.recovery.state import MemberState
+from detnewton.storage.consensus.store import StoreError
+
+
+def _read_disk(member: EtcdMember) -> Disk:
+    return Disk(read_log_state(member.data_directory), peer_url=member.peer_url)
+
+
+class Evictions:
+    def __init__(
+        self,
+        store: EtcdStore,
+        peers: Peers,
+        admissions: Admissions,
+        state: MemberState,
+        member: EtcdMember,
+        timeouts: ConsensusTimeouts,
+    ) -> None:
+        self.applied_ids: Mapping[str, int] | None = None
+        """The eviction ids by replica name, as the local member last applied them. None until it has been ready."""
+        self._store = store
+        self._peers = peers
+        self._admissions = admissions
+        self._state = state
+        self._timeouts = timeouts
+        self._log_reads: ReadCoalescer[None, Disk] = ReadCoalescer(
+            lambda _: asyncio.to_thread(_read_disk, member), retry_interval=None
+        )
+
+    async def update_evictions(self) -> None:
+        """Call periodically. etcd's leader evicts, so that evictions do not race with each other."""
+        with suppress(StoreError):
+            if self._state.is_raft_leader:
+                await self._admissions.restore_voter_count()
+                for name in self._peers.list_silent_names():
+                    if name not in self._peers.evicted_names:
+                        await self._admissions.evict_replica(name)
+        with suppress(StoreError):
+            if self._state.problem is None:
+                members = await self._store.list_members()
+                self.applied_ids = {item.evicted_name: item.member_id for item in members if item.evicted_name}
+                self._peers.evicted_names = set(self.applied_ids)
+
+    async def read_log_report(self) -> LogReport:
+        """Read the local log, whether or not its member runs."""
+        try:
+            return LogReport(self._peers.caller.name, await self._log_reads.read_shared(None))
+        except (ValueError, OSError) as error:
+            disk = self._state.report.disk
+            if disk is None or disk.log is not None:  # A log that is being written can look damaged.
+                raise PeerError(f"etcd's log is unreadable: {error}") from error
+            return LogReport(self._peers.caller.name, disk)
+
+    async def fetch_proven_ids(self) -> Mapping[str, int]:
+        """Return the ids, by replica name, of evictions that no readmission before this call has ended."""
+        disks: dict[str, Disk] = {}
+
+        async def fetch_disk(name: str) -> None:
+            with suppress(PeerError):
+                report = await (
+                    self.read_log_report()
+                    if name == self._peers.caller.name
+                    else self._peers.call_peer(name, "log", self._peers.caller, LogReport, self._timeouts.read)
+                )
+                if report.name == name:
+                    disks[name] = report.disk
+
+        names = self._peers.list_replica_names()
+        await asyncio.gather(*map(fetch_disk, set(names) - self._peers.evicted_names))
+        return find_proven_evictions(names, disks)
