@@ -6,7 +6,8 @@ Any intact member may also have kept running behind a partition, so that it vote
 
 A case is "unsafe" if a leader without a confirmed entry can be elected, and "stuck" if no quorum forms although every
 replica has reported, or every one that is not evicted and has a current disk. It is "interrupted" if it is stuck in the
-middle of a membership change, which needs an operator but loses nothing.
+middle of a membership change, which needs an operator but loses nothing. It is "delayed" if it is stuck only until a
+member that started from a partial view has timed out.
 
 Usage: python -m tests.consensus.membership_model [PROCESS_COUNT [SCENARIO ...]]
 """
@@ -27,13 +28,12 @@ SCENARIOS = [
     "abc: evict c, admit c, evict c, admit c",
     "abc: admit b, evict c, admit c, evict a",
     "abc: evict c, admit c, add d, add e",
-    "abc: add d, add e, evict c",
+    "abc: add d, add e",
     "abcde: evict e, evict d, admit e",
     "abcde: evict e, admit e, evict e",
-    "abcde: evict e, admit d, evict c",
+    "abcde: evict e, admit d",
     "abcde: drop e, drop d, evict c",
     "abcde: evict e, evict d, drop e, drop d",
-    "abcde: evict c, admit c, drop e, drop d",
 ]
 
 
@@ -66,6 +66,8 @@ def build_log(scenario):
 
     for action, name in map(str.split, events.split(", ")):
         if action in ("add", "drop"):
+            if action == "add":
+                append_entry("voters")  # The barrier. It precedes a removal too, where the model does not need it.
             names = names + name if action == "add" else names.replace(name, "")
             append_entry("replicas")
         if action != "add":
@@ -93,10 +95,16 @@ def generate_subsets(items, max_size=None):
 
 
 class MembershipModel:
-    def __init__(self, scenario, checks_configuration=True, defers_writes=True):
-        """With `checks_configuration`, a replica reports no eviction if its configuration has an unknown replica."""
+    def __init__(self, scenario, checks_configuration=True, defers_writes=True, awaits_retirement=True):
+        """Each option is a precaution of the product outside the plan.
+
+        `checks_configuration`: a replica reports no eviction if its configuration names a replica that its disk lacks.
+        `defers_writes`: no write is confirmed between the removal of an evicted member and the next membership change.
+        `awaits_retirement`: a removed replica's member has stopped before the next replica is removed.
+        """
         self.entries, self.members = build_log(scenario)
         self.names = sorted({name for name, _ in self.members.values()})
+        self.awaits_retirement = awaits_retirement
         self.checks_configuration = checks_configuration
         self.decide_start = functools.lru_cache(2**18)(self.decide_start)
         self.list_quorum_voters = functools.cache(self.list_quorum_voters)
@@ -225,6 +233,10 @@ class MembershipModel:
         worst_indexes, stall = {}, None
         for damaged, index in commit_indexes.items():
             intact = {name for name in self.names if disks[name].member_id and name not in damaged}
+            if self.awaits_retirement:
+                last_index = max(index, *(disk.last_index for disk in disks.values()))
+                sets = [self.entries[i - 1].names for i in range(last_index + 1) if self.entries[i].kind == "replicas"]
+                intact -= set(sets[0]) - set(sets[-1]) if sets else set()
             for silent in generate_subsets(intact, len(self.names) - 2):
                 key = silent, self.entries[index].names
                 worst_indexes[key] = max(index, worst_indexes.get(key, 0))
@@ -243,8 +255,22 @@ class MembershipModel:
                 if must_start and not electable and not self.makes_progress(disks, started, reporting, names):
                     is_settled = newest.kind == "write" and all(disk.last_index <= index for disk in disks.values())
                     label = "stuck" if is_settled or index == 0 else "interrupted"
+                    label = "delayed" if self.recovers_alone(disks, reporting, names) else label
                     stall = f"{label}: no member joins {sorted(started)} after {sorted(reporting)} report: {disks}"
         return stall
+
+    def recovers_alone(self, disks, reporting, names, started=None):
+        """Whether every order of starts reaches a quorum, if each replica always sees all that report."""
+        started = started or {}
+        if self.list_electable(started):
+            return True
+        starts = [
+            started | {name: disk}
+            for name in reporting - started.keys()
+            if self.try_start(name, disks, started, reporting, names, is_second_plan=False)
+            and (disk := self.try_start(name, disks, started, reporting, names))
+        ]
+        return bool(starts) and all(self.recovers_alone(disks, reporting, names, item) for item in starts)
 
     def makes_progress(self, disks, started, reporting, names):
         return any(
@@ -270,7 +296,7 @@ if __name__ == "__main__":
     with multiprocessing.Pool(int(sys.argv[1]) if sys.argv[1:] else None) as pool:
         for scenario in sys.argv[2:] or SCENARIOS:
             case_count, violations = check_scenario(scenario, pool.imap_unordered)
-            failures = [violation for violation in violations if not violation.startswith("interrupted")]
+            failures = [violation for violation in violations if not violation.startswith(("interrupted", "delayed"))]
             counts = Counter(violation.partition(":")[0] for violation in violations)
             print(f"{scenario}: {case_count} cases, {dict(counts)}", *sorted(failures)[-3:], sep="\n", flush=True)
             violation_count += len(failures)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, parse_evicted_name
 from tests.consensus.replica_set import RequestError
-from tests.consensus.test_majority import list_voters
+from tests.consensus.test_majority import leave_as_learner, list_voters
 from tests.consensus.test_recovery import check_version, write_versions
 from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
@@ -105,6 +105,17 @@ def test_forced_recovery_evicts_the_absent_replica_without_the_timeout(start_rep
     replicas.kill_replicas("a")
     replicas.start_replicas("a")
     check_version(replicas, "ab", 10)
+
+
+def test_cluster_restarts_if_a_disk_is_lost_while_another_replica_is_a_learner(start_replica_set):
+    replicas = start_replica_set()
+    replicas.kill_replicas("c")
+    leave_as_learner(replicas, "c", "a")
+    write_versions(replicas, "a")
+    replicas.kill_replicas("b")
+    replicas.replace_disk("b")
+    replicas.start_replicas("bc")
+    check_version(replicas, "bca", 10)
 
 
 def test_delayed_eviction_of_a_voter_is_undone(start_replica_set):

@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.storage.consensus.etcd.wal import LogState
+from detnewton.storage.consensus.recovery import planning
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Rejoin, Resume, plan_start
+from tests.consensus.membership_model import check_scenario
 from tests.consensus.recovery_model import DAMAGED_STATES, INTACT_STATES, find_violations
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 BASIC_LABELS = ["current", "lagging", "current and continuous", "lagging and continuous", "old"]
 
@@ -37,6 +38,28 @@ def test_no_start_order_loses_a_write_and_an_intact_majority_always_starts(repli
 def test_further_members_that_start_to_outvote_a_database_lose_no_write(replica_count):
     states = INTACT_STATES + DAMAGED_STATES
     assert find_violations(replica_count, states, includes_blocked=replica_count == 3, is_unconfirmed=True) == []
+
+
+def list_violation_kinds(scenario, **options):
+    return {violation.partition(":")[0] for violation in check_scenario(scenario, **options)[1]} - {"interrupted"}
+
+
+def test_no_restart_around_an_eviction_and_a_readmission_loses_a_write():
+    """The other scenarios take minutes: `python -m tests.consensus.membership_model`."""
+    assert list_violation_kinds("abc: evict c, admit c, evict c") == set()
+
+
+def test_model_finds_the_loss_if_an_eviction_needs_no_majority_of_the_disks(monkeypatch):
+    def find_evictions(_names, disks):
+        newest = planning._find_newest_log(planning._get_cluster_logs(disks))
+        return newest.eviction_ids if newest else {}
+
+    monkeypatch.setattr(planning, "find_proven_evictions", find_evictions)
+    assert list_violation_kinds("abc: evict c") == {"unsafe"}
+
+
+def test_model_finds_the_loss_if_writes_are_confirmed_during_an_eviction():
+    assert list_violation_kinds("abc: evict c", defers_writes=False) == {"unsafe"}
 
 
 def test_only_the_members_that_a_quorum_needs_start_from_older_logs():
@@ -83,7 +106,9 @@ def test_only_the_named_incarnation_becomes_an_initial_member():
     assert plan_start("b", "abc", reports) == Rejoin(["a"])
 
 
-@expect_known_issue("etcd cannot elect a leader from one of two voters")
 def test_cluster_restarts_if_a_disk_is_lost_while_another_replica_is_a_learner():
-    reports = {name: build_report(name, "bc", index) for name, index in {"a": 100, "b": None, "c": 100}.items()}
-    check_expectation(find_resuming(reports), plan_start("c", "abc", reports))
+    voter_urls = {ord(name): name for name in "bc"}
+    logs = {name: LogState(1, ord(name), 2, 100, 0, frozenset(voter_urls), 0, voter_urls) for name in "ac"}
+    reports = {name: Report(name, "", Phase.WAITING, Disk(logs.get(name), peer_url=name)) for name in "abc"}
+    assert plan_start("c", "abc", reports) == Resume()
+    assert plan_start("b", "abc", reports) == Resume(empty_log=LogState(1, ord("b"), 0, 0, 0, frozenset()))

@@ -11,6 +11,7 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
 from detnewton.storage.archive.documents import Root, decode_root
 from detnewton.storage.archive.entry import EncodedEntry
+from detnewton.storage.archive.entry_copy import copy_entries
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.head import Head
 from detnewton.storage.archive.local import LocalArchive
@@ -133,8 +134,7 @@ class Archive:
         if not has_documents and state.head.sequence_number >= max(own_head.sequence_number, 1):
             await self._copy_legacy_schedules(peer, replaces_own=is_ahead)
         head = state.head if is_ahead else None
-        while (version := self.index.state.version) < state.version and (page := await peer.fetch_page(version + 1)):
-            await self.local.run_write(partial(self.index.append_entries, page[: state.version - version], head))
+        await copy_entries(self.local, peer, state.version, head)
         if is_ahead:
             await self.local.run_write(partial(self.index.append_entries, [], head))
 

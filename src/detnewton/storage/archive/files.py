@@ -1,8 +1,9 @@
 """Durable file writes, checksummed files and format versions. All functions block."""
 
 import errno
+import os
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -11,6 +12,7 @@ import msgspec
 
 from detnewton.files import sync_path
 from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive.bulk_sync import sync_files
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UnsupportedFormatError
 
 FORMAT_VERSION = 1
@@ -66,7 +68,8 @@ def convert_read_error(path: Path, error: OSError) -> CorruptFileError | History
 
 def read_file(path: Path) -> bytes:
     try:
-        return path.read_bytes()
+        with path.open("rb", buffering=0) as file:
+            return file.readall()
     except OSError as error:
         raise convert_read_error(path, error) from error
 
@@ -82,7 +85,30 @@ def write_checksummed_file(path: Path, data: bytes, temporary_directory: Path) -
         temporary_path.replace(path)
 
 
+def write_checksummed_files(
+    directory: Path, contents: Mapping[str, tuple[str, bytes]], temporary_directory: Path
+) -> None:
+    """Durably replace files of `directory`, each atomically. `contents` has the digest and the data by file name."""
+    prefix = f"{temporary_directory}/{uuid.uuid4().hex}-"
+    try:
+        for name, (digest, data) in contents.items():
+            Path(prefix + name).write_bytes(f"{digest}\n".encode() + data)
+        sync_files([prefix + name for name in contents])
+        for name in contents:
+            os.replace(prefix + name, f"{directory}/{name}")
+    except OSError:
+        for name in contents:
+            Path(prefix + name).unlink(missing_ok=True)
+        raise
+    sync_path(directory)
+
+
 def read_checksummed_file(path: Path) -> bytes:
-    digest_line, _, data = read_file(path).partition(b"\n")
+    return verify_content(read_file(path), path)
+
+
+def verify_content(content: bytes, path: Path) -> bytes:
+    """Return the data in the content of a checksummed file."""
+    digest_line, _, data = content.partition(b"\n")
     check_digest(compute_digest(data), digest_line.decode("latin-1"), path)
     return data

@@ -3,11 +3,9 @@
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
@@ -23,18 +21,16 @@ from detnewton.storage.archive.files import (
     decode_document,
     read_checksummed_file,
     write_checksummed_file,
+    write_checksummed_files,
 )
 from detnewton.storage.archive.head import Head, build_legacy_head
+from detnewton.storage.archive.packs import PackDirectory
 from detnewton.storage.archive.replica_list import ReplicaList
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
 HISTORY_DIRECTORY_NAME = "history"
 _STATE_FORMAT_VERSION = 2
-_WRITE_THREAD_COUNT = 16
-"""Concurrent fsyncs share the file system's commits, which shortens the catch-up of an empty replica."""
 
 
 class IndexState(Document, frozen=True, kw_only=True):
@@ -77,6 +73,7 @@ class VersionIndex:
         self._outcomes_path = self.path / "outcomes"
         self._temporary_directory = self.path / "incoming"
         self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
+        self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
         self._lock = threading.RLock()
@@ -86,7 +83,7 @@ class VersionIndex:
         return self.store_path.is_dir()
 
     def get_entry_path(self, version: int) -> Path:
-        return self.versions_path / f"{version:012d}"
+        return self.versions_path / _format_version(version)
 
     def read_state(self) -> IndexState:
         data = read_checksummed_file(self.state_path)
@@ -120,10 +117,16 @@ class VersionIndex:
 
     def read_entry(self, version: int) -> EncodedEntry:
         path = self.get_entry_path(version)
-        encoded = EncodedEntry.decode_bytes(read_checksummed_file(path), path)
+        encoded = EncodedEntry.decode_bytes(self.read_entry_data(version), path)
         if encoded.entry.version != version:
             raise CorruptFileError(f"{path} holds version {encoded.entry.version}, expected version {version}")
         return encoded
+
+    def read_entry_data(self, version: int) -> bytes:
+        with suppress(CorruptFileError):
+            return read_checksummed_file(self.get_entry_path(version))
+        # The second read reports the damage, or finds an entry that has just been unpacked.
+        return self.packs.read_entry_data(version) or read_checksummed_file(self.get_entry_path(version))
 
     def read_linked_entry(self, version: int) -> EncodedEntry:
         """As `read_entry`, which also accepts an intact file of another history. Earlier releases could store one."""
@@ -196,11 +199,13 @@ class VersionIndex:
         except OSError as error:
             logger.warning("cannot write %s: %s", self.state_path, error)
 
-    def append_entries(self, entries: Sequence[EncodedEntry], head: Head | None = None) -> None:
+    def append_entries(
+        self, entries: Sequence[EncodedEntry], head: Head | None = None, is_packed: bool = False
+    ) -> None:
         """Add consecutive committed entries. Those that the index already holds are skipped.
 
         The same write stores the confirmed `head`, whose documents must be on disk, if it is newer and the chain
-        reaches it.
+        reaches it. With `is_packed`, only the last entry gets a file of its own, which shows where the chain ends.
         """
         with self._lock:
             state = self.state
@@ -214,12 +219,22 @@ class VersionIndex:
                 state = msgspec.structs.replace(state, head=msgspec.structs.replace(head, collection_count=0))
             if new_entries:
                 self.record_outcomes([encoded.entry for encoded in new_entries])
-                _write_concurrently(self._write_entry, new_entries)
-                sync_path(self.versions_path)
+                if packed_entries := new_entries[:-1] if is_packed else []:
+                    self.packs.write_pack(packed_entries)
+                self._write_entries(new_entries[len(packed_entries) :])
             if state != self.state:
                 self._write_state(state)
         for encoded in new_entries:
             self.blobs.get_path(encoded.digest).unlink(missing_ok=True)
+
+    def unpack_entries(self, versions: range) -> None:
+        """Replace a pack by a file for each intact entry. The repair fetches the others, like any that is missing."""
+        entries = []
+        for version in versions:
+            with suppress(CorruptFileError):
+                entries.append(self.read_entry(version))
+        self._write_entries(entries)
+        self.packs.get_path(versions).unlink()
 
     def check_same_cluster(self, head: Head) -> None:
         if head.is_foreign_to(self.state.head.committed_cluster_id):
@@ -263,8 +278,7 @@ class VersionIndex:
 
     def repair_entry(self, encoded: EncodedEntry) -> None:
         self.record_outcomes([encoded.entry])
-        self._write_entry(encoded)
-        sync_path(self.versions_path)
+        self._write_entries([encoded])
 
     def record_outcomes(self, entries: Sequence[Entry]) -> None:
         """Make `read_final_version` and `read_republished_version` cover `entries`, which are in ascending order."""
@@ -277,8 +291,9 @@ class VersionIndex:
                 if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
                     versions.setdefault(self.get_republication_path(source), entry.version)
             if versions:
-                _write_concurrently(lambda path: self._write_version_file(path, versions[path]), list(versions))
-                sync_path(self._outcomes_path)
+                texts = {path.name: str(version).encode() for path, version in versions.items()}
+                contents = {name: (compute_digest(text), text) for name, text in texts.items()}
+                write_checksummed_files(self._outcomes_path, contents, self._temporary_directory)
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -321,11 +336,9 @@ class VersionIndex:
             complete_version=entry.version if is_complete else state.complete_version,
         )
 
-    def _write_version_file(self, path: Path, version: int) -> None:
-        write_checksummed_file(path, str(version).encode(), self._temporary_directory)
-
-    def _write_entry(self, encoded: EncodedEntry) -> None:
-        write_checksummed_file(self.get_entry_path(encoded.entry.version), encoded.data, self._temporary_directory)
+    def _write_entries(self, entries: Sequence[EncodedEntry]) -> None:
+        contents = {_format_version(item.entry.version): (item.digest, item.data) for item in entries}
+        write_checksummed_files(self.versions_path, contents, self._temporary_directory)
 
     def _write_state(self, state: IndexState) -> None:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
@@ -333,9 +346,8 @@ class VersionIndex:
         self.state = state
 
 
-def _write_concurrently(write_item: Callable[[T], None], items: Sequence[T]) -> None:
-    with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as executor:
-        list((executor.map if len(items) > 1 else map)(write_item, items))
+def _format_version(version: int) -> str:
+    return f"{version:012d}"
 
 
 def _read_version_file(path: Path) -> int:

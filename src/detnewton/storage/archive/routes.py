@@ -146,7 +146,7 @@ class PeerRoutes:
         byte_count = 0
         for version in range(first_version, self._index.state.version + 1):
             try:
-                page.append(self._index.read_entry(version).data)
+                page.append(self._index.read_entry_data(version))
             except CorruptFileError:
                 break
             byte_count += len(page[-1])

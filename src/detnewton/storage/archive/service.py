@@ -154,6 +154,7 @@ class History:
             run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_garbage, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_superseded_uploads, _POLL_INTERVAL_SECONDS),
+            run_periodically("unpacking entries", self._unpack_entries, _POLL_INTERVAL_SECONDS),
             run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
             *(run_periodically("polling a peer", peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
         ]
@@ -176,6 +177,10 @@ class History:
         if self._evictions and self._evictions.applied_ids is not None:
             with suppress(HistoryUnavailableError):  # The disk's problem is reported.
                 await self._local.record_evictions(self._evictions.applied_ids)
+
+    async def _unpack_entries(self) -> None:
+        for versions in await asyncio.to_thread(self._index.packs.list_packs):
+            await self._local.run_write(partial(self._index.unpack_entries, versions))
 
     async def _resume_catch_up(self) -> None:
         if self._catch_up_problem is not None and self._local.disk_problem is None:
