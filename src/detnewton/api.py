@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from detnewton.config.consensus import ReplicaConfig
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import GateReport, Progress, RetrainState, RoundKind, WeightDiagnostics
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, ModelName, TrainingSettings
@@ -238,6 +239,22 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     """Why the replica is not ready; empty if it is."""
     latest_version: int | None
+
+
+class ReplicaSetRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    replicas: list[ReplicaConfig]
+    """The set to reach. Each request adds or removes at most one replica."""
+    generation: int = 0
+    """From the last response. With any other value, nothing changes."""
+    stopped_names: list[str] = []
+    """Replicas to remove although they do not answer, because their machines are shut down."""
+
+
+class ReplicaSetStatus(msgspec.Struct, frozen=True):
+    names: list[str]
+    generation: int
+    reason: str
+    """Why the requested set is not in effect yet; empty if it is."""
 
 
 class ConnectionState(enum.StrEnum):

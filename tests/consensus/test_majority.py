@@ -93,7 +93,7 @@ def test_voter_is_added_after_concurrent_removals(start_replica_set):
 async def test_store_confirms_nothing_with_too_few_voters(start_replica_set):
     replicas = start_replica_set()
     timeouts = ConsensusTimeouts(raft_election=5, read=30, write=30)
-    async with open_etcd_store(replicas.directory / "a" / "consensus", timeouts, minimum_voter_count=4) as store:
+    async with open_etcd_store(replicas.directory / "a" / "consensus", timeouts, lambda: 4) as store:
         with pytest.raises(UnknownOutcomeError, match="fewer than 4 voters"):
             await store.transact([], [Put("key", b"value")])
         for read in (store.get, store.get_range):

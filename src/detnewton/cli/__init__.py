@@ -30,7 +30,7 @@ COMMANDS = {
     "audit": "Recheck every stored round, offline",
     "backup": "Copy the saved versions and their records",
     "restore": "Load a backup into a new replica's data directory",
-    "replica": "Prepare a new machine to replace a replica",
+    "replica": "Add, remove or replace replicas",
 }
 
 # BLAS threads busy-wait for each other, so on contended cores they make a step's many small products far slower.

@@ -179,6 +179,10 @@ class Client:
     def get_status(self) -> api.ClusterStatus:
         return self._pool.read("/v1/status").decode(api.ClusterStatus)
 
+    def change_replicas(self, request: api.ReplicaSetRequest) -> api.ReplicaSetStatus:
+        """Add or remove at most one replica. Repeat it with the result's `generation` until its `reason` is empty."""
+        return self._pool.write("PUT", "/v1/replicas", request).decode(api.ReplicaSetStatus)
+
     def forget_workers(self, workers: list[str] | None = None, *, site: str | None = None) -> list[api.WorkerStatus]:
         """Stop expecting the disconnected workers that match the arguments, by default all, and return them."""
         response = self._pool.write("POST", "/v1/workers/forget", api.ForgetRequest(workers, site))

@@ -70,10 +70,6 @@ class ConsensusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if len(names) > 1 and (None in peer_urls or len(set(peer_urls)) < len(names)):
             raise ValueError(f"every replica needs a distinct etcd_peer_url: {peer_urls}")
 
-    @property
-    def majority(self) -> int:
-        return compute_majority(len(self.replicas))
-
     def get_replica(self, name: str) -> ReplicaConfig:
         """Raises `KeyError` if no replica has `name`."""
         return {replica.name: replica for replica in self.replicas}[name]

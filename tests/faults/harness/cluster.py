@@ -45,10 +45,12 @@ _TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0
 class Cluster:
     """Create it with `open_cluster`."""
 
-    def __init__(self, directory, replica_count, seed, ports, has_pool, timeouts=LOCAL_TIMEOUTS):
+    def __init__(self, directory, replica_count, seed, ports, has_pool, timeouts=LOCAL_TIMEOUTS, spare_count=0):
+        """A spare replica is not started, and only the spares' own configuration names it."""
         self.timeouts = timeouts
         self.directory = directory
         self.replicas = [f"replica-{index}" for index in range(replica_count)]
+        self.spares = [f"replica-{replica_count + index}" for index in range(spare_count)]
         self.history = History()
         self.has_pool = has_pool
         self.workers = _plan_pool(directory) if has_pool else _plan_shard_workers()
@@ -57,11 +59,11 @@ class Cluster:
         self.worker_links = WorkerLinks(self.history, seed)
         self.network = Network(self._find_socket_owner, self.worker_links)
         self.nodes = {}
-        self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + RELAYS}
-        self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas}
+        self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + self.spares + RELAYS}
+        self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas + self.spares}
         create_credentials(
             directory / "credentials",
-            replicas={name: [PROXY_HOST] for name in self.replicas},
+            replicas={name: [PROXY_HOST] for name in self._etcd_ports},
             relays={name: [PROXY_HOST] for name in RELAYS},
             workers={worker.name: [worker.shard] for worker in self.workers.values() if worker.shard},
             pools={worker.name: worker.site for worker in self.workers.values() if not worker.shard},
@@ -85,9 +87,9 @@ class Cluster:
             log.write(data)
 
     def create_nodes(self, log_connection, install_defect):
-        config = self._build_config()
-        servers = {node.name: node for node in (*map(CoordinatorNode, self.replicas), *map(RelayNode, RELAYS))}
+        servers = {node.name: node for node in (*map(CoordinatorNode, self._etcd_ports), *map(RelayNode, RELAYS))}
         for name, node in (servers | self.workers).items():
+            config = self.build_config(self._etcd_ports if name in self.spares else self.replicas)
             process = self.nodes[name] = NodeProcess(name, node, config, log_connection, install_defect)
             for service, ports in (("http", self._http_ports), ("etcd", self._etcd_ports)):
                 if name in ports:
@@ -99,7 +101,7 @@ class Cluster:
             for name, worker in self.workers.items()
         }
 
-    def _build_config(self):
+    def build_config(self, replica_names):
         coordinators = tuple(
             CoordinatorConfig(
                 name=name,
@@ -110,6 +112,7 @@ class Cluster:
                 etcd_listen_url=f"https://{NODE_HOST}:{port}",
             )
             for name, port in self._etcd_ports.items()
+            if name in replica_names
         )
         relays = tuple(
             RelayConfig(name=name, site=get_site(index), port=self._http_ports[name], listen_host=NODE_HOST)
@@ -168,5 +171,6 @@ async def open_cluster(directory, replica_count, seed, install_defect=None, has_
         cluster.create_nodes(log_writer, install_defect)
         for node in cluster.nodes.values():
             stack.push_async_callback(node.kill)
-            await node.start()
+            if node.name not in cluster.spares:
+                await node.start()
         yield cluster

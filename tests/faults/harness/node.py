@@ -22,7 +22,8 @@ class NodeProcess:
         self.listeners = []
         """The proxies in front of the node. They refuse connections while it is not running."""
         self.is_paused = False
-        self._arguments = (node, config, self.control, log_connection, install_defect)
+        self.config = config
+        self._node, self._arguments = node, (self.control, log_connection, install_defect)
         self._child = None
 
     @property
@@ -32,7 +33,9 @@ class NodeProcess:
 
     async def start(self, armed_stage=0):
         self.control.armed_stage = armed_stage
-        self._child = CONTEXT.Process(target=launcher.run_node, args=self._arguments, daemon=True)
+        self._child = CONTEXT.Process(
+            target=launcher.run_node, args=(self._node, self.config, *self._arguments), daemon=True
+        )
         self._child.start()
         for listener in self.listeners:
             await listener.open()

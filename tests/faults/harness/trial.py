@@ -38,8 +38,8 @@ class Trial:
         self._retraining = None
         self._is_stopping = False
 
-    def start_readers(self):
-        for replica in self.cluster.replicas:
+    def start_readers(self, replicas=None):
+        for replica in replicas or self.cluster.replicas:
             self._start_task(self.clients.read_continuously(replica))
             for channel in ("latest", "published"):
                 self._start_task(self.clients.follow_channel(replica, channel))

@@ -1,9 +1,10 @@
-"""`detnewton replica replace`"""
+"""`detnewton replica replace` and `detnewton replica apply`"""
 
 import argparse
 import json
 import re
 import stat
+import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -11,16 +12,19 @@ from urllib.parse import urlsplit
 
 import tomli_w
 
+from detnewton.api import ReplicaSetRequest
 from detnewton.cli.addresses import Address, get_certificate_hosts, parse_address
-from detnewton.cli.options import add_action, add_node_options
+from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.options import add_action, add_node_options, parse_seconds
 from detnewton.cli.output import print_progress
 from detnewton.config.consensus import get_default_listen_url
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import load_config
-from detnewton.errors import InputError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.files import replace_atomically
 from detnewton.security.tls import is_loopback_host
 
+_POLL_INTERVAL_SECONDS = 0.2
 _LISTEN_OPTIONS = {"listen_host": "--listen-host", "etcd_listen_url": "--etcd-listen-url"}
 
 
@@ -37,6 +41,37 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     )
     for key, option in _LISTEN_OPTIONS.items():
         replace.add_argument(option, help=f"the new value of the replica's {key}, if --address does not determine it")
+    apply = add_action(
+        actions, "apply", "Add and remove replicas until the cluster has the configured ones", apply_replicas
+    )
+    apply.epilog = "Start the new replicas first, and stop the removed ones afterwards. If interrupted, run it again."
+    apply.add_argument("--config", type=Path, required=True, help="the configuration with the new [[coordinators]]")
+    apply.add_argument(
+        "--stopped", action="append", default=[], metavar="NAME", help="a replica to remove whose machine is shut down"
+    )
+    apply.add_argument(
+        "--timeout",
+        type=parse_seconds,
+        default=600,
+        metavar="SECONDS",
+        help="how long all changes may take (default: 600)",
+    )
+    add_connection_options(apply)
+
+
+def apply_replicas(arguments: argparse.Namespace) -> None:
+    replicas = list(load_config(arguments.config).get_consensus_config().replicas)
+    client, deadline = create_client(arguments), time.monotonic() + arguments.timeout
+    generation, last_message = client.change_replicas(ReplicaSetRequest(replicas, 0, arguments.stopped)).generation, ""
+    while (status := client.change_replicas(ReplicaSetRequest(replicas, generation, arguments.stopped))).reason:
+        message = f"the cluster has {len(status.names)} replicas: {status.reason}"
+        if time.monotonic() > deadline:
+            raise DetnewtonError(f"{message}. Run the command again to continue")
+        if message != last_message:
+            print_progress(message)
+        generation, last_message = status.generation, message
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    print_progress(f"the replicas are {', '.join(status.names)}")
 
 
 def replace_replica(arguments: argparse.Namespace) -> None:

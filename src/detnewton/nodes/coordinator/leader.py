@@ -182,6 +182,7 @@ class Leader:
     async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
         self._early_departures = []
         try:
+            await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
             term = LeaderTerm(leadership, log, state, self._config, self._metrics)
             self.expected_workers = ExpectedWorkers(self.hub, term)

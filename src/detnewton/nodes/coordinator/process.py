@@ -14,6 +14,7 @@ from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http.application import create_application
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
+from detnewton.nodes.coordinator.replica_set import follow_replica_set
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -79,8 +80,12 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)
         ca_certificate = credentials.tls.ca_certificate_path.read_text() if credentials.tls else None
-        urls = {coordinator.name: coordinator.url for coordinator in config.coordinators}
-        await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))
+
+        async def store_replica_list() -> None:
+            urls = dict(sorted({**consensus.peer_urls, name: identity.url}.items()))
+            await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))
+
+        await store_replica_list()
         opened_history.set_result(history)
         metrics = CoordinatorMetrics()
         expiry_time = read_expiry_time(credentials.etcd_tls)
@@ -95,6 +100,8 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
             peer_session=session,
             certificate_expiry_time=expiry_time if credentials.tls else math.inf,
         )
+        follow_replica_set(replica, store_replica_list)
+
         await stack.enter_async_context(_serve_http(create_application(replica, credentials), host, port, ssl_context))
         logger.info("listening", extra={"url": identity.url})
         yield replica

@@ -165,5 +165,5 @@ class Replica:
         try:
             async with self.peer_session.get(self.consensus.peer_urls[name] + path, timeout=PEER_TIMEOUT) as response:
                 return await response.read() if response.status == HTTPStatus.OK else None
-        except (aiohttp.ClientError, TimeoutError):
+        except (aiohttp.ClientError, TimeoutError, KeyError):  # The replica may have been removed.
             return None

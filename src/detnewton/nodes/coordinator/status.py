@@ -236,7 +236,9 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         leader=leader_name,
         is_ready=view.health.is_ready,
         reason=view.health.reason,
-        replicas=[_describe_replica(name, urls[name], healths[name], leader_name) for name in sorted(healths)],
+        replicas=[
+            _describe_replica(name, urls[name], healths[name], leader_name) for name in sorted(healths.keys() & urls)
+        ],
         workers=[worker for worker in view.workers if worker.state is not ConnectionState.DISCONNECTED],
         disconnected_workers=[worker for worker in view.workers if worker.state is ConnectionState.DISCONNECTED],
         sites=_summarize_sites(replica.config, view.workers),

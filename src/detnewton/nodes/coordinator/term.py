@@ -29,7 +29,7 @@ from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.election import Leadership
-from detnewton.storage.consensus.store import StoreError
+from detnewton.storage.consensus.store import Condition, StoreError
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +78,10 @@ class LeaderTerm:
         self._lock = asyncio.Lock()
         self._ended = asyncio.Event()
         self._end_reason = ""
+
+    @property
+    def fence(self) -> Condition:
+        return self._fence
 
     def end(self, reason: str) -> None:
         self._end_reason = self._end_reason or reason

@@ -59,6 +59,7 @@ class Relay:
             on_reference=self.hub.set_reference,
             on_replacement=lambda _link, message: self.hub.evict_process(message),
             on_path_message=self.hub.forward_path_message,
+            on_replica_urls=self.hub.set_replica_urls,
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
@@ -76,10 +77,17 @@ class Relay:
         return self.uplink.active_link is not None or (self.has_majority() and not self._is_leader_unreachable)
 
     def has_majority(self) -> bool:
-        return len(self.uplink.get_urls()) >= compute_majority(self._replica_count)
+        connected_count, replica_count = self._count_replicas()
+        return connected_count >= compute_majority(replica_count)
 
     def may_lack_leader_link(self) -> bool:
-        return self.uplink.active_link is None and len(self.uplink.get_urls()) < self._replica_count
+        connected_count, replica_count = self._count_replicas()
+        return self.uplink.active_link is None and connected_count < replica_count
+
+    def _count_replicas(self) -> tuple[int, int]:
+        """Return the number of connected replicas, and that of all."""
+        connected_urls, urls = self.uplink.get_urls(), set(self.uplink.replica_urls)
+        return (len(connected_urls & urls), len(urls)) if urls else (len(connected_urls), self._replica_count)
 
     def set_leader_unreachable(self, is_unreachable: bool) -> None:
         self._is_leader_unreachable = is_unreachable

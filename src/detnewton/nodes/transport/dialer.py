@@ -1,6 +1,7 @@
 """Opens an uplink's connections and keeps them open."""
 
 import asyncio
+import itertools
 import logging
 import random
 import secrets
@@ -58,9 +59,21 @@ class Dialer:
 
     async def connect_replicas(self, urls: Sequence[str]) -> None:
         """Keep two connections to every replica until cancelled, so that no failover or stall needs a handshake."""
-        await run_until_first_exit(
-            *(self._maintain_link([url], Heartbeat(), url, rank) for url in urls for rank in (0, 1))
-        )
+        await self._follow_replicas(urls, (0, 1))
+
+    async def _follow_replicas(self, configured_urls: Sequence[str], ranks: Sequence[int]) -> None:
+        """Keep a link of each rank to each configured replica and, unless there is none, to each announced one."""
+        link_tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                urls = [*configured_urls, *self._uplink.replica_urls] if configured_urls else []
+                for key in [key for key in link_tasks if key[0] not in urls]:
+                    link_tasks.pop(key).cancel()
+                for url, rank in itertools.product(urls, ranks):
+                    if (url, rank) not in link_tasks:
+                        group = "" if rank == _FALLBACK_RANK else url
+                        link_tasks[url, rank] = tasks.create_task(self._maintain_link([url], Heartbeat(), group, rank))
+                await self._uplink.link_changes.get_next_change().wait()
 
     async def connect_relays(self, relay_urls: Sequence[str], fallback_urls: Sequence[str]) -> None:
         """Stay connected to the first relay and to one other, and to `fallback_urls` while fewer than two are open."""
@@ -74,7 +87,7 @@ class Dialer:
                 await self._wait_until(self._needs_fallback)
                 await run_until_first_exit(
                     self._wait_until(lambda: not self._needs_fallback()),
-                    *(self._maintain_link([url], Heartbeat(), "", _FALLBACK_RANK) for url in fallback_urls),
+                    self._follow_replicas(fallback_urls, [_FALLBACK_RANK]),
                 )
 
     def _needs_fallback(self) -> bool:

@@ -80,6 +80,13 @@ class EpochStarted(msgspec.Struct, frozen=True, tag=True):
     epoch: int
 
 
+class ReplicaUrls(msgspec.Struct, frozen=True, tag=True):
+    """Sent on every connection once the set of replicas has changed. A relay passes it on."""
+
+    generation: int
+    urls: list[str]
+
+
 class PathStalled(msgspec.Struct, frozen=True, tag=True):
     """Downstream, on a standby path: the path in use has stalled. Upstream: a relay asks the leader to send that."""
 
@@ -147,6 +154,7 @@ DownstreamMessage = (
     | Acknowledgement
     | WorkerReplaced
     | EpochStarted
+    | ReplicaUrls
     | PathMessage
 )
 

@@ -25,6 +25,7 @@ from detnewton.nodes.transport.frames import (
     ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
+    ReplicaUrls,
     RequestCleared,
     Subscribe,
     Unsubscribe,
@@ -115,6 +116,7 @@ class Hub:
         self._upstream = upstream
         self._heartbeat = heartbeat or Heartbeat()
         self._registry = Registry(listener.handle_connect, listener.handle_disconnect, self._record_conflict)
+        self._replica_urls: bytes | None = None
         self._preload: bytes | None = None
         self._assignment: bytes | None = None
         self._allocations: dict[str, bytes] = {}
@@ -170,6 +172,11 @@ class Hub:
     def get_byte_counts(self) -> tuple[int, int]:
         """Return the message bytes sent and received since the hub was created."""
         return self._registry.get_byte_counts()
+
+    def set_replica_urls(self, message: ReplicaUrls) -> None:
+        self._replica_urls = encode_value(message)
+        for connection in self._registry.connections:
+            connection.channel.send(self._replica_urls, ReplicaUrls)
 
     def set_preload(self, preload: Preload | None) -> None:
         """Ask idle workers to load a snapshot. The next assignment cancels the hint."""
@@ -427,6 +434,8 @@ class Hub:
         if connection.is_subscribed:
             self._send_state(connection)
         self._send_epoch(connection)
+        if self._replica_urls is not None:
+            connection.channel.send(self._replica_urls, ReplicaUrls)
 
         def get_size_limit() -> int:
             return compute_upstream_limit(self._largest_dimension, len(connection.authorized_workers))

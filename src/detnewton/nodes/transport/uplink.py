@@ -24,6 +24,7 @@ from detnewton.nodes.transport.frames import (
     ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
+    ReplicaUrls,
     RequestCleared,
     Subscribe,
     Unsubscribe,
@@ -63,6 +64,7 @@ class Link:
     is_suspected: bool = False
     epoch: int | None = None
     """Of the hub's latest assignment, also on a standby link."""
+    replica_generation: int = 0
     assignment: Assignment | None = None
     request: RoundRequest | None = None
     allocations: dict[str, Allocation] = field(default_factory=dict)
@@ -130,10 +132,14 @@ class Uplink:
         on_reference: Callable[[str, bytes], None] = lambda _digest, _blob: None,
         on_replacement: Callable[[Link, WorkerReplaced], None] = _close_replaced_link,
         on_path_message: Callable[[PathMessage], None] = lambda _message: None,
+        on_replica_urls: Callable[[ReplicaUrls], None] = lambda _message: None,
     ) -> None:
         """The callbacks are for a relay, which passes these messages on to its workers."""
         self._on_reference = on_reference
         self._on_replacement = on_replacement
+        self._on_replica_urls = on_replica_urls
+        self.replica_urls: list[str] = []
+        """Empty until a hub announces that the set of replicas has changed."""
         self.links: list[Link] = []
         self.active_link: Link | None = None
         self.link_changes = ChangeNotifier()
@@ -191,6 +197,8 @@ class Uplink:
                     logger.log(level, "rejected by %s: %s %s", link.url, message.reason, message.detail)
                 case EpochStarted():
                     link.epoch = message.epoch
+                case ReplicaUrls():
+                    self._store_replica_urls(link, message)
                 case PathStalled() | PathProbe():
                     self._handle_path_message(link, message)
                 case WorkerReplaced():
@@ -219,6 +227,14 @@ class Uplink:
                     self._listener.handle_preload(message)
         self._select_link()
         self._deliver_request(link)
+
+    def _store_replica_urls(self, link: Link, message: ReplicaUrls) -> None:
+        """Only open links count, because the generations of a restored deployment start again."""
+        link.replica_generation = message.generation
+        if all(other.replica_generation <= message.generation for other in self.links):
+            self.replica_urls = message.urls
+            self._on_replica_urls(message)
+            self.link_changes.notify_waiters()
 
     def _reaches_leader(self, link: Link) -> bool:
         return self._assignment is not None and link.epoch == self._assignment.epoch

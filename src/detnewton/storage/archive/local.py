@@ -64,6 +64,7 @@ class LocalArchive:
             expired_version=state.expired_version,
             catch_up_id=self.catch_up_id,
             evicted_names=self._evicted_names,
+            complete_version=state.complete_version,
         )
 
     async def record_evictions(self, eviction_ids: Mapping[str, int]) -> None:

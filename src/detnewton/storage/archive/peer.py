@@ -163,6 +163,8 @@ class PeerArchive:
         self, method: str, path: str, body: UploadBody | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a response whose status is 200 or 404."""
+        if self.name not in self._urls:
+            raise HistoryUnavailableError(f"replica {self.name} has been removed")
         url = self._urls[self.name].rstrip("/") + wire.ROUTE_PREFIX + path
         timeout_seconds = self._compute_timeout(body.byte_count if body else 0)
         cluster_id = self._index.state.head.committed_cluster_id or ""

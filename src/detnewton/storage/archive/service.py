@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from detnewton.concurrency.tasks import run_periodically, start_task
+from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive.appender import Appender
 from detnewton.storage.archive.archive import Archive
@@ -33,6 +34,7 @@ from detnewton.storage.consensus.store import Store
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 1.0
+_COPY_TIMEOUT_SECONDS = 1.5
 _EVICTION_POLL_INTERVAL_SECONDS = 0.2
 _MIN_CATCH_UP_DELAY_SECONDS = 0.01
 _MAX_CATCH_UP_DELAY_SECONDS = 0.5
@@ -60,14 +62,19 @@ class History:
         config: HistoryConfig,
         evictions: Evictions | None = None,
     ) -> None:
-        """Open the files under `data_directory`. `peer_urls` names the other replicas; their URLs may change."""
+        """Open the files under `data_directory`. `peer_urls` names the other replicas; see `update_peers`."""
         self._index = VersionIndex(data_directory)
         self._index.open_for_writing()
         self._config = config
         self._evictions = evictions
         self._local = LocalArchive(self._index, config)
-        self._peers = [PeerArchive(name, peer_urls, session, config, self._index) for name in peer_urls]
-        self._archive = Archive(self._local, self._peers)
+        self._peer_urls = peer_urls
+        self._create_peer = partial(PeerArchive, urls=peer_urls, session=session, config=config, index=self._index)
+        self._peers: dict[str, PeerArchive] = {}
+        """By name, including removed replicas, whose uploads may be unfinished."""
+        self._polls: dict[PeerArchive, asyncio.Task[None]] = {}
+        self._archive = Archive(self._local, [])
+        self.update_peers()
         self._routes = PeerRoutes(self._local, config)
         self._catch_up_problem: str | None = None
         self._follower: Follower | None = None
@@ -78,6 +85,29 @@ class History:
         """Why this replica cannot store or serve versions, apart from an unavailable store."""
         follower_problem = self._follower.problem if self._follower else None
         return self._catch_up_problem or self._local.disk_problem or follower_problem
+
+    def update_peers(self) -> None:
+        """Call when the names in `peer_urls` have changed. A changed URL needs no call."""
+        self._peers |= {name: self._create_peer(name) for name in self._peer_urls if name not in self._peers}
+        self._archive.peers = [self._peers[name] for name in self._peer_urls]
+
+    async def wait_for_majority(self, names: Collection[str], own_name: str) -> list[str]:
+        """Wait briefly until a majority of `names` holds every confirmed commit. Otherwise return those that lag."""
+        assert self._follower is not None
+        await self._follower.confirm_head()
+        head, lagging_names = self._follower.head, set(names)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_COPY_TIMEOUT_SECONDS):
+                while True:
+                    await self._start_polls()
+                    await asyncio.sleep(_MIN_CATCH_UP_DELAY_SECONDS)
+                    states = {peer.name: peer.state for peer in self._archive.peers} | {
+                        own_name: self._local.get_state()
+                    }
+                    lagging_names -= {name for name, state in states.items() if state and state.holds_commit(head)}
+                    if len(names) - len(lagging_names) >= compute_majority(len(names)):
+                        return []
+        return sorted(lagging_names)
 
     def get_routes(self) -> list[web.RouteDef]:
         """Return the routes under `wire.ROUTE_PREFIX`. The application must require the peer credential for them."""
@@ -156,18 +186,26 @@ class History:
             run_periodically("garbage collection", collector.collect_superseded_uploads, _POLL_INTERVAL_SECONDS),
             run_periodically("unpacking entries", self._unpack_entries, _POLL_INTERVAL_SECONDS),
             run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
-            *(run_periodically("polling a peer", peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
+            run_periodically("polling the peers", self._start_polls, _POLL_INTERVAL_SECONDS),
         ]
         tasks = [start_task(coroutine) for coroutine in coroutines]
         try:
             yield VersionLog(self._archive, follower, appender)
         finally:
+            tasks += self._polls.values()
             for task in tasks:
                 task.cancel()
             with suppress(HistoryUnavailableError):
                 await appender.finish_indexing()
-            await asyncio.gather(*tasks, *(peer.cancel_uploads() for peer in self._peers), return_exceptions=True)
+            await asyncio.gather(
+                *tasks, *(peer.cancel_uploads() for peer in self._peers.values()), return_exceptions=True
+            )
             await self._local.close()
+
+    async def _start_polls(self) -> None:
+        for peer in self._archive.peers:
+            if peer not in self._polls or self._polls[peer].done():
+                self._polls[peer] = start_task(peer.refresh_state())
 
     async def _fetch_eviction_ids(self) -> Mapping[str, int]:
         """The proof makes every replica read its etcd log, so it is requested only if this disk records an eviction."""

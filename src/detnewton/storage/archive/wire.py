@@ -35,6 +35,12 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     """Identifies the process once it has caught up. While this is None, the replica's disk may be old or empty."""
     evicted_names: frozenset[str] = frozenset()
     """The replicas whose acknowledgements do not count together with this one."""
+    complete_version: int = 0
+
+    def holds_commit(self, head: Head) -> bool:
+        """Whether the replica has the documents of `head`, its entries and their retained blobs."""
+        is_current = self.head.sequence_number >= head.sequence_number and self.complete_version >= head.version
+        return is_current and self.catch_up_id is not None
 
 
 class EntryPage(msgspec.Struct, frozen=True):

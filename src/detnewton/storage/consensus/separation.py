@@ -53,7 +53,7 @@ class LeaderSeparator:
         member_ids = {
             member.name: member.member_id for member in members if member.name in names and not member.is_learner
         }
-        if len(member_ids) < self._config.majority:
+        if len(member_ids) < self._peers.membership.majority:
             return None
 
         def estimate_commit_seconds(name: str) -> float:

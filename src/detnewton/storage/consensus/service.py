@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -19,15 +19,17 @@ from detnewton.storage.consensus.election import Election, FailureDetection
 from detnewton.storage.consensus.etcd.comparison import open_comparer
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.membership import MembershipTracker
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.recovery.reconfiguration import Reconfiguration
 from detnewton.storage.consensus.recovery.routes import build_routes
 from detnewton.storage.consensus.recovery.state import MemberState
 from detnewton.storage.consensus.recovery.supervisor import BeforeVoting, MemberSupervisor
 from detnewton.storage.consensus.separation import LeaderSeparator, WriteLock
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
-from detnewton.storage.consensus.store import Store
+from detnewton.storage.consensus.store import Store, StoreError
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,8 +39,9 @@ class Consensus:
     routes: list[web.RouteDef] = field(default_factory=list)
     """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
     peer_urls: Mapping[str, str] = field(default_factory=dict)
-    """The other replicas' URLs by name. The mapping changes when a replica moves."""
+    """The other replicas' URLs by name. The mapping changes when a replica moves, or is added or removed."""
     evictions: Evictions | None = None
+    reconfiguration: Reconfiguration | None = None
     _member_state: MemberState | None = None
     _separator: LeaderSeparator | None = None
 
@@ -54,6 +57,11 @@ class Consensus:
     async def separate_leaders(self, lock_writes: WriteLock) -> None:
         """Keep etcd's leadership on another replica until cancelled. The leader runs this during its term."""
         await (self._separator.keep_separate(lock_writes) if self._separator else asyncio.Event().wait())
+
+    async def read_membership(self) -> None:
+        """A new leader calls this before its first commit, which needs a majority of the current replicas."""
+        if self.reconfiguration:
+            await self.reconfiguration.read_membership()
 
     def force_recovery(self) -> None:
         """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
@@ -108,11 +116,12 @@ async def _open_replicated(
 ) -> AsyncIterator[Consensus]:
     member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
     open_store = partial(open_etcd_store, directory, config.timeouts)
-    peers = Peers(config, name, session)
+    membership = MembershipTracker(config, directory)
+    peers = Peers(config, name, session, membership)
     with lock_directory(directory):
         async with (
-            open_store(minimum_voter_count=len(config.replicas) - 1) as store,
-            open_comparer(config, member, store, certificates, peers.query_witness) as comparer,
+            open_store(lambda: membership.replica_count - 1) as store,
+            open_comparer(config, member, store, certificates, peers.query_witness, membership) as comparer,
         ):
             store.has_copied_database = member.database_origin.is_copy
             supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting)
@@ -122,12 +131,22 @@ async def _open_replicated(
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
             separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)
+            reconfiguration = Reconfiguration(store, peers, admissions)
+
+            async def update_voters() -> None:
+                if supervisor.state.is_raft_leader:
+                    with suppress(StoreError):
+                        await admissions.restore_voter_count(reconfiguration.read_membership)
+                await evictions.update_evictions()
+
+            actions = {"updating the voters": update_voters, "storing the replicas": reconfiguration.follow_membership}
             interval = config.timeouts.raft_election
             async with AsyncExitStack() as stack:
                 stack.push_async_callback(peers.cancel_probes)
                 await stack.enter_async_context(run_in_background(supervisor.supervise_member()))
-                await stack.enter_async_context(
-                    run_in_background(run_periodically("updating the voters", evictions.update_evictions, interval))
-                )
+                for description, action in actions.items():
+                    await stack.enter_async_context(run_in_background(run_periodically(description, action, interval)))
                 stack.push_async_callback(supervisor.runner.transfer_leadership)
-                yield Consensus(store, election, routes, peers.urls, evictions, supervisor.state, separator)
+                yield Consensus(
+                    store, election, routes, peers.urls, evictions, reconfiguration, supervisor.state, separator
+                )

@@ -11,7 +11,7 @@ from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
 from detnewton.api_routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.http import models, monitoring, retrains
+from detnewton.nodes.coordinator.http import models, monitoring, replicas, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, WORKER_COUNT_PATH, Replica
@@ -63,6 +63,7 @@ _WRITE_HANDLERS: Iterable[WriteHandler] = (
     retrains.reset_schedule,
     retrains.preload_snapshot,
     monitoring.forget_workers,
+    replicas.change_replicas,
 )
 _HANDLERS: dict[str, ReadHandler] = {handler.__name__: handler for handler in _READ_HANDLERS} | {
     handler.__name__: partial(run_on_leader, handler=handler) for handler in _WRITE_HANDLERS

@@ -60,7 +60,7 @@ async def _try_write(call: Call, handler: WriteHandler) -> web.Response:
     if replica.leader.term is not None:
         return await handler(call, replica.leader.term)
     leader = replica.consensus.election.leader
-    if leader is None or leader.name == replica.identity.name:
+    if leader is None or leader.name not in replica.consensus.peer_urls:
         raise _LeaderUnavailableError(replica.get_health().reason or "an election is in progress")
     return await run_until_first_exit(_forward_request(call, leader), _raise_when_replaced(call, leader))
 

@@ -88,7 +88,7 @@ async def get_metrics(call: Call) -> web.Response:
     state = ReplicaReadings(
         is_leader=view.health.is_leader,
         is_ready=is_ready,
-        replica_count=len(replica.config.coordinators),
+        replica_count=len(replica.consensus.peer_urls) + 1,
         live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
         worker_counts=Counter(worker.identity.site for worker in replica.leader.hub.get_workers()),
         expected_worker_counts=Counter(worker.site for worker in view.workers) if has_leader_workers else None,

@@ -23,6 +23,7 @@ from detnewton.security.tls import TlsFiles, create_client_context
 from detnewton.storage.consensus.etcd.gateway import Member
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.membership import MembershipTracker
 from detnewton.storage.consensus.store import RESERVED_PREFIX, StoreUnavailableError
 
 _NONCE_KEY = f"{RESERVED_PREFIX}nonce"
@@ -67,7 +68,9 @@ class DatabaseComparer:
         store: EtcdStore,
         session: aiohttp.ClientSession,
         query_witness: WitnessQuery,
+        membership: MembershipTracker,
     ) -> None:
+        self._membership = membership
         self._query_witness = query_witness
         self._member = member
         self._config = config
@@ -101,7 +104,10 @@ class DatabaseComparer:
                 witness_ids.add(member.member_id)
 
         def has_majority(member_ids: set[int]) -> bool:
-            return len(member_ids & voter_ids) >= self._config.majority and equal_ids.issuperset(required_ids)
+            """Half of an even number suffices, as for etcd's quorum while one of them rejoins."""
+            return 2 * len(member_ids & voter_ids) >= self._membership.replica_count and equal_ids.issuperset(
+                required_ids
+            )
 
         pending = {asyncio.create_task(compare_member(member)) for member in others}
         try:
@@ -172,9 +178,14 @@ class DatabaseComparer:
 
 @asynccontextmanager
 async def open_comparer(
-    config: ConsensusConfig, member: EtcdMember, store: EtcdStore, tls: TlsFiles, query_witness: WitnessQuery
+    config: ConsensusConfig,
+    member: EtcdMember,
+    store: EtcdStore,
+    tls: TlsFiles,
+    query_witness: WitnessQuery,
+    membership: MembershipTracker,
 ) -> AsyncIterator[DatabaseComparer]:
     context = create_client_context(tls.ca_certificate_path)
     context.load_cert_chain(tls.certificate_path, tls.key_path)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-        yield DatabaseComparer(config, member, store, session, query_witness)
+        yield DatabaseComparer(config, member, store, session, query_witness, membership)

@@ -81,7 +81,7 @@ class Member(msgspec.Struct, rename={"member_id": "ID", "peer_urls": "peerURLs",
         return None if self.is_learner else parse_evicted_name(self.peer_urls[0])
 
     @property
-    def is_pending_eviction(self) -> bool:
+    def is_barrier(self) -> bool:
         return self.is_learner and self.is_placeholder
 
 

@@ -1,6 +1,7 @@
-"""The peer URLs of voters that never start. Each names a socket that does not exist."""
+"""The peer URLs of members that never start. Each names a socket that does not exist."""
 
 PLACEHOLDER_URL_PREFIX = "unixs://placeholder-"
+BARRIER_URL = f"{PLACEHOLDER_URL_PREFIX}barrier:0"
 _EVICTION_URL_PREFIX = f"{PLACEHOLDER_URL_PREFIX}evicted-"
 
 

@@ -47,7 +47,7 @@ _PAGE_SIZE = 256
 _OVERTAKING_LIMIT = 4
 """Without an election, a single read may overtake a proposal that is merely slow."""
 _RECONNECT_INTERVAL = 0.05
-_EVICTION_POLL_INTERVAL = 0.01
+_BARRIER_POLL_INTERVAL = 0.01
 COPY_PROBLEM = "etcd has received the database of another replica, which no majority has confirmed yet"
 
 # etcd appends a transaction to the Raft log if either branch contains a write. This one deletes a key that never
@@ -56,8 +56,10 @@ _EMPTY_WRITE = [encode_operation(Delete(f"{RESERVED_PREFIX}unused"))]
 
 
 class EtcdStore(Store):
-    def __init__(self, gateway: Gateway, timeouts: ConsensusTimeouts, minimum_voter_count: int = 0) -> None:
-        """With fewer voters than `minimum_voter_count`, no read or write is confirmed."""
+    def __init__(
+        self, gateway: Gateway, timeouts: ConsensusTimeouts, get_minimum_voter_count: Callable[[], int] = lambda: 0
+    ) -> None:
+        """With fewer voters than `get_minimum_voter_count()`, no read or write is confirmed."""
         self.gateway = gateway
         self.corruption: str | None = None
         """Set when a read finds a corrupt value. The supervisor then replaces the member."""
@@ -69,7 +71,7 @@ class EtcdStore(Store):
         self._last_entries: dict[str, StoreEntry] = {}
         """By key, since the member last became ready: a restart can reuse revisions."""
         self._raft_term = 0
-        self._minimum_voter_count = minimum_voter_count
+        self._get_minimum_voter_count = get_minimum_voter_count
         self._has_enough_voters = True
         self._reads = ReadCoalescer(self._read_through_log, retry_interval=timeouts.raft_election / 2)
 
@@ -178,15 +180,15 @@ class EtcdStore(Store):
         The first request after it fails too, because it may have been committed before a voter was added.
         During an eviction, the quorum may have included the removed member, until the change that ends it commits.
         """
-        if self._minimum_voter_count:
+        if minimum_count := self._get_minimum_voter_count():
             members = await self.gateway.list_members()
-            while any(member.is_pending_eviction for member in members):
-                await asyncio.sleep(_EVICTION_POLL_INTERVAL)
+            while any(member.is_barrier for member in members):
+                await asyncio.sleep(_BARRIER_POLL_INTERVAL)
                 members = await self.gateway.list_members()
             voter_count = sum(not member.is_learner for member in members)
-            had_enough, self._has_enough_voters = self._has_enough_voters, voter_count >= self._minimum_voter_count
+            had_enough, self._has_enough_voters = self._has_enough_voters, voter_count >= minimum_count
             if not (had_enough and self._has_enough_voters):
-                raise GatewayError(f"etcd had fewer than {self._minimum_voter_count} voters")
+                raise GatewayError(f"etcd had fewer than {minimum_count} voters")
 
     async def submit_proposal(self, request: Coroutine[Any, Any, T]) -> T:
         """Await a request that goes through the Raft log, and raise the errors that `transact` documents."""
@@ -277,7 +279,7 @@ def _encode_reads(keys: Sequence[str]) -> list[dict[str, Any]]:
 
 @asynccontextmanager
 async def open_etcd_store(
-    directory: Path, timeouts: ConsensusTimeouts, minimum_voter_count: int = 0
+    directory: Path, timeouts: ConsensusTimeouts, get_minimum_voter_count: Callable[[], int] = lambda: 0
 ) -> AsyncIterator[EtcdStore]:
     async with open_gateway(directory) as gateway:
-        yield EtcdStore(gateway, timeouts, minimum_voter_count)
+        yield EtcdStore(gateway, timeouts, get_minimum_voter_count)

@@ -1,22 +1,22 @@
 """Membership changes that a voter makes on behalf of a returning or a silent replica.
 
-Of N configured replicas, at least N - 1 are voters, so that etcd's quorum is a majority of all N. If a second replica
+Of N replicas, at least N - 1 are voters, so that etcd's quorum exceeds every minority of all N. If a second replica
 must leave the voters, a placeholder that never starts first stands in for the one that has not returned.
 
 An eviction replaces a replica's member by a placeholder that names the replica, and its next admission removes that.
 The member may still run, and Raft counts it until its leader has applied the removal, which only the next membership
-change proves. So the placeholder is a learner from before the removal until after it, while the store confirms nothing.
+change proves. So a learner, the barrier, exists from before the removal until after it, and defers every confirmation.
 """
 
 import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
 from detnewton.storage.consensus.etcd.gateway import Member, MemberList
-from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, build_placeholder_url
+from detnewton.storage.consensus.etcd.placeholders import BARRIER_URL, build_eviction_url, build_placeholder_url
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase, Report
@@ -34,7 +34,7 @@ class Admissions:
     def __init__(self, store: EtcdStore, peers: Peers, comparer: DatabaseComparer) -> None:
         self._store = store
         self._comparer = comparer
-        self._replica_count = len(peers.urls) + 1
+        self._membership = peers.membership
         self._peers = peers
         self._lock = asyncio.Lock()
         self._admission_times: dict[str, float] = {}
@@ -79,27 +79,38 @@ class Admissions:
                 return
             members = await self._vacate_voter(members, [])
             for member in [member for member in members if member.name == name]:
-                await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)], "isLearner": True})
-                await self._add_placeholders(self._replica_count)
+                await self._call_cluster("add", {"peerURLs": [BARRIER_URL], "isLearner": True})
+                await self._add_placeholders(self._membership.replica_count)
                 members = await self._vacate_voter(await self._remove_member(member), [])
-            if _count_voters(members) < self._replica_count:
+            if _count_voters(members) < self._membership.replica_count:
                 await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)]})
                 logger.warning("evicted replica %s, which does not answer. It rejoins when it returns", name)
 
-    async def restore_voter_count(self) -> None:
-        """Undo what concurrent changes have left: too few voters, or surplus placeholders."""
+    async def commit_barrier(self) -> None:
+        """Return once etcd's leader has applied every committed change. Until then, Raft accepts no other."""
+        async with self._lock:
+            body: dict[str, object] = {"peerURLs": [BARRIER_URL], "isLearner": True}
+            [learner] = [member for member in await self._call_cluster("add", body) if member.is_learner]
+            await self._remove_member(learner)
+
+    async def restore_voter_count(self, read_membership: Callable[[], Awaitable[None]]) -> None:
+        """Undo what concurrent changes have left: too few voters, or surplus ones."""
         members = await self._store.list_members()
-        if _count_voters(members) < self._replica_count - 1 or self._find_surplus_member(members):
+        if _count_voters(members) < self._membership.replica_count - 1 or self._find_surplus_member(members):
             async with self._lock:
-                if surplus := self._find_surplus_member(await self._call_cluster("list", {})):
-                    await self._add_placeholders(self._replica_count)
+                members = await self._call_cluster("list", {})
+                await read_membership()
+                if surplus := self._find_surplus_member(members):
+                    await self._add_placeholders(self._membership.replica_count)
                     await self._remove_member(surplus)
-                await self._add_placeholders(self._replica_count - 1)
+                await self._add_placeholders(self._membership.replica_count - 1)
 
     def _find_surplus_member(self, members: list[Member]) -> Member | None:
         names = {member.name for member in members}
-        surplus = [member for member in members if member.evicted_name in names or member.is_pending_eviction]
-        if _count_voters(members) > self._replica_count:
+        surplus = [member for member in members if member.evicted_name in names or member.is_barrier]
+        known_names = {"", self._peers.caller.name, *self._membership.current.list_names()}
+        surplus += [member for member in members if (member.evicted_name or member.name) not in known_names]
+        if _count_voters(members) > self._membership.replica_count:
             surplus += [member for member in members if member.is_placeholder and not member.evicted_name]
         return next(iter(surplus), None)
 
@@ -108,10 +119,10 @@ class Admissions:
         for member in [member for member in members if member.is_learner]:
             members = await self._remove_member(member)
         for member in [member for member in former_members if not member.is_learner]:
-            await self._add_placeholders(self._replica_count)
+            await self._add_placeholders(self._membership.replica_count)
             members = await self._remove_member(member)
         for member in [member for member in members if member.is_placeholder and not member.evicted_name]:
-            if _count_voters(members) >= self._replica_count:
+            if _count_voters(members) >= self._membership.replica_count:
                 members = await self._remove_member(member)
         return members
 

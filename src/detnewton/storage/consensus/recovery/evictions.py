@@ -4,11 +4,14 @@ import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.wal import read_log_state
+from detnewton.storage.consensus.membership import MembershipTracker
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.messages import Disk, LogReport
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
@@ -17,8 +20,10 @@ from detnewton.storage.consensus.recovery.state import MemberState
 from detnewton.storage.consensus.store import StoreError
 
 
-def _read_disk(member: EtcdMember) -> Disk:
-    return Disk(read_log_state(member.data_directory), peer_url=member.peer_url)
+def complete_disk(disk: Disk, member: EtcdMember, membership: MembershipTracker) -> Disk:
+    """Return `disk` as it is reported: with its peer URL, and without evictions that a larger cluster may not have."""
+    log = replace(disk.log, eviction_ids={}) if disk.log and membership.may_precede_addition else disk.log
+    return replace(disk, log=log, peer_url=member.peer_url)
 
 
 class Evictions:
@@ -37,16 +42,16 @@ class Evictions:
         self._peers = peers
         self._admissions = admissions
         self._state = state
+        self._member = member
         self._timeouts = timeouts
         self._log_reads: ReadCoalescer[None, Disk] = ReadCoalescer(
-            lambda _: asyncio.to_thread(_read_disk, member), retry_interval=None
+            lambda _: asyncio.to_thread(self._read_disk), retry_interval=None
         )
 
     async def update_evictions(self) -> None:
         """Call periodically. etcd's leader evicts, so that evictions do not race with each other."""
         with suppress(StoreError):
             if self._state.is_raft_leader:
-                await self._admissions.restore_voter_count()
                 for name in self._peers.list_silent_names():
                     if name not in self._peers.evicted_names:
                         await self._admissions.evict_replica(name)
@@ -65,6 +70,9 @@ class Evictions:
             if disk is None or disk.log is not None:  # A log that is being written can look damaged.
                 raise PeerError(f"etcd's log is unreadable: {error}") from error
             return LogReport(self._peers.caller.name, disk)
+
+    def _read_disk(self) -> Disk:
+        return complete_disk(Disk(read_log_state(self._member.data_directory)), self._member, self._peers.membership)
 
     async def fetch_proven_ids(self) -> Mapping[str, int]:
         """Return the ids, by replica name, of evictions that no readmission before this call has ended."""

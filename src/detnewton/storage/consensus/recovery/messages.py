@@ -6,6 +6,7 @@ import msgspec
 
 from detnewton.storage.consensus.etcd.versions import EtcdRelease
 from detnewton.storage.consensus.etcd.wal import LogState
+from detnewton.storage.consensus.membership import Membership
 
 
 class Phase(StrEnum):
@@ -60,6 +61,9 @@ class Report(msgspec.Struct, frozen=True):
     """To the farthest replica of its nearest majority, or None if it reaches no majority."""
     silent_seconds: dict[str, float] = {}
     """For how long each replica that did not answer the last request has answered none."""
+    membership: Membership | None = None
+    stored_generation: int = 0
+    """Of the membership on the replica's disk."""
 
 
 class LogReport(msgspec.Struct, frozen=True):

@@ -4,19 +4,23 @@ import asyncio
 import logging
 import math
 import time
-from collections import deque
+from collections import defaultdict, deque
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import start_task
-from detnewton.config.consensus import ConsensusConfig
+from detnewton.config.consensus import ConsensusConfig, ReplicaConfig
 from detnewton.errors import DetnewtonError
 from detnewton.security.http import describe_request_error
 from detnewton.storage.consensus.compatibility import INCOMPATIBLE_STATUSES, PEER_PREFIX, describe_incompatibility
 from detnewton.storage.consensus.etcd.comparison import WitnessRequest
-from detnewton.storage.consensus.recovery.messages import Caller, Report
+from detnewton.storage.consensus.membership import MembershipTracker
+from detnewton.storage.consensus.recovery.messages import Caller, Phase, Report
 
 logger = logging.getLogger(__name__)
 
@@ -35,27 +39,46 @@ class _IncompatiblePeerError(PeerError):
 
 
 class Peers:
-    def __init__(self, config: ConsensusConfig, name: str, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, config: ConsensusConfig, name: str, session: aiohttp.ClientSession, membership: MembershipTracker
+    ) -> None:
         self.caller = Caller(name, config.get_replica(name).url, config.get_replica(name).move_count)
-        self._move_counts = {replica.name: replica.move_count for replica in config.replicas}
-        self.urls = {replica.name: replica.url for replica in config.replicas if replica.name != name}
-        """Updated in place when a replica moves."""
+        self.membership = membership
+        self._configured_peers = [replica for replica in config.replicas if replica.name != name]
+        configured = [replica for replica in config.replicas if membership.has_replica(replica.name)]
+        self._move_counts = {replica.name: replica.move_count for replica in configured}
+        self.urls = {replica.name: replica.url for replica in configured if replica.name != name}
+        """Updated in place when a replica moves, or is added or removed."""
         self.incompatible_names: set[str] = set()
         """The replicas that answered the last request for a report as another release."""
-        self._round_trips: dict[str, deque[float]] = {
-            name: deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT) for name in self.urls
-        }
+        self._round_trips: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT))
         self.evicted_names: set[str] = set()
         """As far as this replica knows. It only decides which requests are awaited."""
-        self._names = [replica.name for replica in config.replicas]
         self._last_reports: dict[str, Report] = {}
         """Of the replicas that answered the last request."""
         self._silent_intervals: dict[str, tuple[float, float]] = {}
         """Of the others: the monotonic start times of the first and the last unanswered request."""
         self._probes: dict[str, asyncio.Task[Report | None]] = {}
-        self._majority = config.majority
         self._session = session
         self._timeouts = config.timeouts
+        self._update_urls()
+        membership.listeners.append(self._update_urls)
+
+    def _update_urls(self) -> None:
+        replicas = {item.name: item for item in self.membership.current.replicas if item.name != self.caller.name}
+        for name in self.urls.keys() - replicas.keys():
+            del self.urls[name], self._move_counts[name]
+            self.incompatible_names.discard(name)
+        for name, replica in replicas.items():
+            if replica.move_count > self._move_counts.get(name, -1):
+                self.urls[name], self._move_counts[name] = replica.url, replica.move_count
+                self._silent_intervals.pop(name, None)
+
+    def apply_moves(self, replica: ReplicaConfig) -> ReplicaConfig:
+        """Return `replica` with the URL at which it is now known."""
+        if replica.name == self.caller.name:
+            return replace(replica, url=self.caller.url, move_count=self.caller.move_count)
+        return replace(replica, url=self.urls[replica.name], move_count=self._move_counts[replica.name])
 
     async def collect_reports(self) -> dict[str, Report]:
         """Return the reports of the replicas that answer. Each request also announces this replica's URL.
@@ -63,11 +86,15 @@ class Peers:
         An evicted replica is not awaited until it has answered again, because a lost machine costs a whole timeout.
         """
         skipped_names = (self.evicted_names & self.urls.keys()) - self._last_reports.keys()
-        for name in skipped_names:
+        probes = {name: partial(self.fetch_report, name) for name in skipped_names}
+        if self.membership.may_precede_addition:  # An old disk may name only replicas that have been removed.
+            unknown = [replica for replica in self._configured_peers if replica.name not in self.urls]
+            probes |= {replica.name: partial(self.fetch_outside_report, replica) for replica in unknown}
+        for name, fetch_report in probes.items():
             if name not in self._probes or self._probes[name].done():
-                self._probes[name] = start_task(self.fetch_report(name))
+                self._probes[name] = start_task(fetch_report())
         reports = await asyncio.gather(*(self.fetch_report(name) for name in self.urls if name not in skipped_names))
-        return {report.name: report for report in reports if report}
+        return {report.name: report for report in reports if report and report.name in self.urls}
 
     async def cancel_probes(self) -> None:
         for probe in self._probes.values():
@@ -75,14 +102,15 @@ class Peers:
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
 
     def list_replica_names(self) -> list[str]:
-        return self._names
+        return self.membership.current.list_names()
 
     def get_silent_seconds(self) -> dict[str, float]:
         return {name: last_time - first_time for name, (first_time, last_time) in self._silent_intervals.items()}
 
     def list_silent_names(self) -> list[str]:
         """Return the replicas that no answering replica reaches, and that one has not for the eviction timeout."""
-        views = [self.get_silent_seconds(), *(report.silent_seconds for report in self._last_reports.values())]
+        views = [report.silent_seconds for name, report in self._last_reports.items() if name in self.urls]
+        views.append(self.get_silent_seconds())
         names = [name for name in self.urls if all(name in view for view in views)]
         return [name for name in names if max(view[name] for view in views) >= self._timeouts.eviction]
 
@@ -96,7 +124,7 @@ class Peers:
         return min(self._round_trips[name], default=math.inf)
 
     def compute_quorum_round_trip(self) -> float | None:
-        seconds = sorted(map(self.get_round_trip, self.urls))[self._majority - 2]
+        seconds = sorted(map(self.get_round_trip, self.urls))[self.membership.majority - 2]
         return seconds if math.isfinite(seconds) else None
 
     def check_caller(self, caller: Caller) -> None:
@@ -139,7 +167,36 @@ class Peers:
     async def call_peer(
         self, name: str, method: str, body: msgspec.Struct, response_type: type[T], timeout_seconds: float
     ) -> T:
-        url = self.urls[name].rstrip("/") + ROUTE_PREFIX + method
+        if name not in self.urls:
+            raise PeerError(f"{name} is not one of the replicas")
+        return await self._send_request(name, self.urls[name], method, body, response_type, timeout_seconds)
+
+    async def fetch_outside_report(self, replica: ReplicaConfig) -> Report | None:
+        """Ask a replica that is about to be added, or has been removed."""
+        with suppress(PeerError):
+            report = await self._send_request(
+                replica.name, replica.url, "report", self.caller, Report, self._timeouts.read
+            )
+            if report.name == replica.name:
+                self._adopt_membership(report)
+                return report
+        return None
+
+    def _adopt_membership(self, report: Report) -> None:
+        """A disk from before a restore never leaves the phase PREPARING."""
+        if report.membership and report.phase is not Phase.PREPARING:
+            self.membership.adopt_membership(report.membership)
+
+    async def _send_request(
+        self,
+        name: str,
+        base_url: str,
+        method: str,
+        body: msgspec.Struct,
+        response_type: type[T],
+        timeout_seconds: float,
+    ) -> T:
+        url = base_url.rstrip("/") + ROUTE_PREFIX + method
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
@@ -168,6 +225,7 @@ class Peers:
             self._round_trips[name].clear()
         self.incompatible_names.discard(name)
         if report and report.name == name:
+            self._adopt_membership(report)
             self._last_reports[name] = report
             self._silent_intervals.pop(name, None)
             return report

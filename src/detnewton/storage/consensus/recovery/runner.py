@@ -133,7 +133,8 @@ class MemberRunner:
         if isinstance(start, LearnerAdmission):
             return InitialCluster(start.peer_urls)
         token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
-        return InitialCluster({replica.name: str(replica.etcd_peer_url) for replica in self._config.replicas}, token)
+        replicas = (*self._peers.membership.current.replicas, *self._config.replicas)
+        return InitialCluster({r.name: str(r.etcd_peer_url) for r in replicas if r.name in start.founders}, token)
 
     async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
         factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, LearnerAdmission) else 1
@@ -174,7 +175,7 @@ class MemberRunner:
                     with suppress(StoreError):
                         if (comparison := await self._confirm_database(witness_names)).is_confirmed:
                             return
-                        if len(comparison.differing_names) >= self._config.majority:
+                        if len(comparison.differing_names) >= self._peers.membership.majority:
                             raise MemberError(comparison.describe_failure())
                         self._state.update_report(is_unconfirmed=True)
                         self._state.set_problem(comparison.describe_failure())
@@ -189,7 +190,7 @@ class MemberRunner:
         Raft drops a change while that of another moved member is pending. etcd refuses a URL that another member has.
         """
         peer_urls = [self._member.peer_url]
-        for _ in range(self._config.majority):
+        for _ in range(self._peers.membership.majority):
             with suppress(StoreError):
                 status, members = await self._probe_member(), await self._store.list_members()
                 own = next((item for item in members if status and item.member_id == status.header.member_id), None)
@@ -293,5 +294,8 @@ class MemberRunner:
             await asyncio.sleep(self._timeouts.raft_election)
             reports = await self._peers.collect_reports()
             self._state.update_report(quorum_round_trip_seconds=self._peers.compute_quorum_round_trip())
-            if must_stop_for_restart(self._state.report, list(reports.values()), self._config.majority):
+            if not self._peers.membership.has_replica(self._peers.caller.name):
+                await self.transfer_leadership()
+                raise MemberError("this replica has been removed")
+            if must_stop_for_restart(self._state.report, list(reports.values()), self._peers.membership.majority):
                 raise MemberError("no quorum: comparing this disk with those of the restarted replicas")

@@ -20,6 +20,7 @@ from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import LogReader
+from detnewton.storage.consensus.recovery.evictions import complete_disk
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase, Report
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Plan, Rejoin, Resume, Wait, plan_start
@@ -51,7 +52,7 @@ class MemberSupervisor:
         self.state = MemberState(peers.caller.name, store)
         self.runner = MemberRunner(config, member, store, peers, self.state, comparer)
         self._timeouts = config.timeouts
-        self._names = [replica.name for replica in config.replicas]
+        self._membership = peers.membership
         self._member = member
         self._peers = peers
         self._before_voting = before_voting
@@ -62,7 +63,11 @@ class MemberSupervisor:
 
     async def read_report(self) -> Report:
         """Return the report for a peer. A starting member may have acknowledged writes since its disk was inspected."""
-        self.state.update_report(silent_seconds=self._peers.get_silent_seconds())
+        self.state.update_report(
+            silent_seconds=self._peers.get_silent_seconds(),
+            membership=self._membership.current,
+            stored_generation=self._membership.stored_generation,
+        )
         if self.state.report.phase is not Phase.STARTING:
             return self.state.report
         disk = await self._inspections.read_shared(None)
@@ -95,6 +100,7 @@ class MemberSupervisor:
             self.state.update_report(disk=disk)
         else:
             self._peers.evicted_names = set(disk.log.eviction_ids)
+        repaired_names = self._peers.list_replica_names()
         if not disk.is_continuous:
             try:
                 await self._repair_other_data()
@@ -107,7 +113,10 @@ class MemberSupervisor:
         has_been_refused = False
         while True:
             waited_seconds = time.monotonic() - start_time
-            match await self._make_plan(disk, cluster_version):
+            plan = await self._make_plan(disk, cluster_version)
+            if self._peers.list_replica_names() != repaired_names:
+                raise MemberError("the set of replicas has changed")
+            match plan:
                 case Bootstrap() | Resume() as start:
                     return start
                 case Wait(reason, ends_continuity):
@@ -129,7 +138,7 @@ class MemberSupervisor:
             await asyncio.sleep(min(_MINIMUM_INTERVAL + waited_seconds / 20, _MAXIMUM_INTERVAL))
 
     def _inspect_disk(self) -> Disk:
-        return replace(self._read_disk(), peer_url=self._member.peer_url)
+        return complete_disk(self._read_disk(), self._member, self._membership)
 
     def _read_disk(self) -> Disk:
         try:
@@ -188,7 +197,12 @@ class MemberSupervisor:
         reports = await self._peers.collect_reports() | {name: self.state.report}
         if any(report.is_forced for report in reports.values()):
             self._peers.expire_silent_replicas()
-        return plan_start(name, self._names, reports, self._peers.incompatible_names)
+        if not self._membership.has_replica(name):
+            return Wait(
+                f"the cluster's replicas are {', '.join(self._peers.list_replica_names())}: "
+                "add this one with `detnewton replica apply`, or stop it"
+            )
+        return plan_start(name, self._peers.list_replica_names(), reports, self._peers.incompatible_names)
 
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.

@@ -1,0 +1,77 @@
+"""Which replicas form the cluster. The configuration gives the first set, and the store every later one."""
+
+import hashlib
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from detnewton.config.consensus import ConsensusConfig, ReplicaConfig, compute_majority
+from detnewton.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+MEMBERSHIP_KEY = "consensus/membership"
+FIRST_GENERATION = 1
+
+
+class Membership(msgspec.Struct, frozen=True):
+    replicas: tuple[ReplicaConfig, ...]
+    generation: int = 0
+    """0 for a configuration that no quorum has confirmed. Each change adds or removes one replica and increments it."""
+    removed_replica: ReplicaConfig | None = None
+    """By the last change."""
+
+    def list_names(self) -> list[str]:
+        return [replica.name for replica in self.replicas]
+
+
+class MembershipTracker:
+    """The newest membership that this replica has read from its disk, a peer's report or the store."""
+
+    def __init__(self, config: ConsensusConfig, directory: Path) -> None:
+        self._path = directory / "membership"
+        self.current = self._read_file() or Membership(config.replicas)
+        self.stored_generation = self.current.generation
+        self.listeners: list[Callable[[], None]] = []
+        self.has_read_store = False
+        self._configured_names = {replica.name for replica in config.replicas}
+
+    @property
+    def replica_count(self) -> int:
+        return len(self.current.replicas)
+
+    @property
+    def majority(self) -> int:
+        return compute_majority(self.replica_count)
+
+    @property
+    def may_precede_addition(self) -> bool:
+        """Whether only the configuration names some replica. Two old disks of five are a majority of a former three."""
+        return not self.has_read_store and not self._configured_names.issubset(self.current.list_names())
+
+    def has_replica(self, name: str) -> bool:
+        return name in self.current.list_names()
+
+    def adopt_membership(self, membership: Membership) -> None:
+        if membership.generation > self.current.generation:
+            if membership.list_names() != self.current.list_names():
+                logger.info("the replicas are now %s", ", ".join(membership.list_names()))
+            self.current = membership
+            for notify_listener in self.listeners:
+                notify_listener()
+
+    def write_file(self) -> None:
+        """Blocks."""
+        data = msgspec.json.encode(membership := self.current)
+        write_atomically(self._path, hashlib.sha256(data).hexdigest().encode() + b"\n" + data)
+        self.stored_generation = membership.generation
+
+    def _read_file(self) -> Membership | None:
+        with suppress(OSError):
+            digest, _, data = self._path.read_bytes().partition(b"\n")
+            if hashlib.sha256(data).hexdigest().encode() == digest:
+                return msgspec.json.decode(data, type=Membership)
+        return None

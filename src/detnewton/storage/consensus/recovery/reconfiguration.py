@@ -1,0 +1,115 @@
+"""Adds or removes one replica at a time. See journal/replica-set-changes.md.
+
+Every majority of a set contains a majority of the next larger or smaller odd set, or is one. A change is committed only
+once every replica has stored the previous one and etcd's voters match it, so no two replicas are two changes apart.
+An added replica then joins like one that has lost its disk, and `Admissions` removes the member of a removed one.
+"""
+
+import asyncio
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+
+import msgspec
+
+from detnewton.config.consensus import ReplicaConfig
+from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.membership import FIRST_GENERATION, MEMBERSHIP_KEY, Membership
+from detnewton.storage.consensus.recovery.admissions import Admissions
+from detnewton.storage.consensus.recovery.messages import Phase
+from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.store import Condition, Put, StoreError, StoreUnavailableError
+
+_STOPPED_HINT = "if it is being removed and its machine is shut down, pass --stopped"
+
+
+class ChangeDelayedError(DetnewtonError):
+    """The message says what the next change waits for."""
+
+
+class Reconfiguration:
+    def __init__(self, store: EtcdStore, peers: Peers, admissions: Admissions) -> None:
+        self.membership = peers.membership
+        self._store = store
+        self._peers = peers
+        self._admissions = admissions
+
+    async def read_membership(self) -> None:
+        """Adopt the local member's value. A new leader's member has applied every change before its election."""
+        if entry := await self._store.get(MEMBERSHIP_KEY, allow_stale=True):
+            self.membership.adopt_membership(msgspec.json.decode(entry.value, type=Membership))
+        else:
+            self.membership.adopt_membership(Membership(self.membership.current.replicas, FIRST_GENERATION))
+        self.membership.has_read_store = True
+
+    async def follow_membership(self) -> None:
+        """Call periodically."""
+        with suppress(StoreError):
+            await self.read_membership()
+        if self.membership.stored_generation < self.membership.current.generation:
+            await asyncio.to_thread(self.membership.write_file)
+
+    async def plan_change(self, target: Sequence[ReplicaConfig], stopped_names: Collection[str]) -> Membership | None:
+        """Return the next membership towards `target`, or None if that is in effect. Raises `ChangeDelayedError`.
+
+        `stopped_names` are not in `target`, and an operator has declared that their members do not run.
+        """
+        current = self.membership.current
+        await self._require_settled(current, stopped_names)
+        added = [replica for replica in target if not self.membership.has_replica(replica.name)]
+        removed_names = set(current.list_names()) - {replica.name for replica in target}
+        if (added or removed_names) and len(current.replicas) % 2 == 0:
+            await self._require_retired(current, stopped_names)
+        replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
+        if added and len(replicas) <= len(target):
+            report = await self._peers.fetch_outside_report(added[0])
+            if report is None or report.phase is not Phase.WAITING or report.disk is None:
+                raise ChangeDelayedError(
+                    f"start replica {added[0].name} at {added[0].url}, and let it copy the archive"
+                )
+            if report.disk.start_problem:
+                raise ChangeDelayedError(f"replica {added[0].name} cannot start: {report.disk.start_problem}")
+            return Membership((*replicas.values(), added[0]), current.generation + 1)
+        if not removed_names:
+            return None
+        own_name = self._peers.caller.name
+        removed = replicas.pop(min(removed_names, key=lambda name: (name not in stopped_names, name == own_name, name)))
+        return Membership(tuple(replicas.values()), current.generation + 1, removed)
+
+    async def commit_change(self, membership: Membership, fence: Condition) -> None:
+        """The leader calls this between its commits, and ends its term if it raises."""
+        if await self._store.transact([fence], [Put(MEMBERSHIP_KEY, msgspec.json.encode(membership))]) is None:
+            raise StoreUnavailableError("the replicas were not changed: this replica is no longer the leader")
+        self.membership.adopt_membership(membership)
+
+    async def confirm_voters(self) -> None:
+        """Return once etcd's leader counts the voters that `plan_change` has seen."""
+        await self._admissions.commit_barrier()
+
+    async def _require_settled(self, current: Membership, stopped_names: Collection[str]) -> None:
+        reports = await self._peers.collect_reports()
+        await self._store.confirm_quorum()
+        members = await self._store.list_members()
+        for name in self._peers.urls:
+            report = reports.get(name)
+            if report is None and name in stopped_names:
+                if not any(member.evicted_name == name for member in members):
+                    raise ChangeDelayedError(f"replica {name} has not been evicted yet")
+            elif report is None:
+                raise ChangeDelayedError(f"replica {name} does not answer; {_STOPPED_HINT} {name}")
+            elif not report.has_quorum or report.stored_generation != current.generation:
+                raise ChangeDelayedError(f"replica {name} is not ready")
+        if self.membership.stored_generation != current.generation:
+            raise ChangeDelayedError(f"replica {self._peers.caller.name} is not ready")
+        voter_names = ["" if member.is_learner else member.evicted_name or member.name for member in members]
+        if sorted(voter_names) != sorted(current.list_names()):
+            raise ChangeDelayedError("etcd's voters do not match the replicas yet")
+
+    async def _require_retired(self, current: Membership, stopped_names: Collection[str]) -> None:
+        """Two removed members that kept running would have a quorum of five with one old disk."""
+        if (replica := current.removed_replica) and replica.name not in stopped_names:
+            report = await self._peers.fetch_outside_report(replica)
+            if report is None or report.phase not in (Phase.PREPARING, Phase.WAITING):
+                raise ChangeDelayedError(
+                    f"the removed replica {replica.name} may still run etcd; {_STOPPED_HINT} {replica.name}"
+                )
