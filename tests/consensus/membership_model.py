@@ -28,12 +28,12 @@ SCENARIOS = [
     "abc: evict c, admit c, evict c, admit c",
     "abc: admit b, evict c, admit c, evict a",
     "abc: evict c, admit c, add d, add e",
-    "abc: add d, add e",
     "abcde: evict e, evict d, admit e",
     "abcde: evict e, admit e, evict e",
     "abcde: evict e, admit d",
-    "abcde: drop e, drop d, evict c",
-    "abcde: evict e, evict d, drop e, drop d",
+    "abcde: drop e, drop d",
+    "abcd: drop d, evict c",
+    "abcde: evict e, drop e",
 ]
 
 
@@ -74,10 +74,10 @@ def build_log(scenario):
             if len(entries[-1].voter_urls) < len(names):
                 append_entry("voters", build_placeholder_url(len(entries)))
             append_entry("voters", removed=(name, build_eviction_url(name)))
-        if action == "evict":
+        if action in ("evict", "drop"):
             append_entry("deferred write")
-            append_entry("voters", build_eviction_url(name))
-        elif action != "drop":
+            append_entry("voters", build_eviction_url(name) if action == "evict" else None)
+        else:
             append_entry("voters")  # Adds the learner.
             append_entry("voters", name)
             members[max(entries[-1].voter_urls)] = (name, len(entries) - 2)

@@ -1,12 +1,18 @@
 """The peer URLs of members that never start. Each names a socket that does not exist."""
 
+import secrets
+
 PLACEHOLDER_URL_PREFIX = "unixs://placeholder-"
-BARRIER_URL = f"{PLACEHOLDER_URL_PREFIX}barrier:0"
 _EVICTION_URL_PREFIX = f"{PLACEHOLDER_URL_PREFIX}evicted-"
 
 
 def build_placeholder_url(index: int) -> str:
     return f"{PLACEHOLDER_URL_PREFIX}{index}:0"
+
+
+def build_barrier_url() -> str:
+    """etcd derives a member's id from its URL and the current second, and refuses an id that it has removed."""
+    return f"{PLACEHOLDER_URL_PREFIX}barrier-{secrets.token_hex(4)}:0"
 
 
 def build_eviction_url(replica_name: str) -> str:

@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
 from detnewton.storage.consensus.etcd.gateway import Member, MemberList
-from detnewton.storage.consensus.etcd.placeholders import BARRIER_URL, build_eviction_url, build_placeholder_url
+from detnewton.storage.consensus.etcd.placeholders import build_barrier_url, build_eviction_url, build_placeholder_url
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase, Report
@@ -79,9 +79,7 @@ class Admissions:
                 return
             members = await self._vacate_voter(members, [])
             for member in [member for member in members if member.name == name]:
-                await self._call_cluster("add", {"peerURLs": [BARRIER_URL], "isLearner": True})
-                await self._add_placeholders(self._membership.replica_count)
-                members = await self._vacate_voter(await self._remove_member(member), [])
+                members = await self._vacate_voter(await self._remove_behind_barrier([member]), [])
             if _count_voters(members) < self._membership.replica_count:
                 await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)]})
                 logger.warning("evicted replica %s, which does not answer. It rejoins when it returns", name)
@@ -89,9 +87,14 @@ class Admissions:
     async def commit_barrier(self) -> None:
         """Return once etcd's leader has applied every committed change. Until then, Raft accepts no other."""
         async with self._lock:
-            body: dict[str, object] = {"peerURLs": [BARRIER_URL], "isLearner": True}
-            [learner] = [member for member in await self._call_cluster("add", body) if member.is_learner]
-            await self._remove_member(learner)
+            await self._remove_behind_barrier([])
+
+    async def _remove_behind_barrier(self, running_members: list[Member]) -> list[Member]:
+        members = await self._call_cluster("add", {"peerURLs": [build_barrier_url()], "isLearner": True})
+        for member in running_members:
+            await self._add_placeholders(self._membership.replica_count)
+            await self._remove_member(member)
+        return await self._remove_member(next(member for member in members if member.is_barrier))
 
     async def restore_voter_count(self, read_membership: Callable[[], Awaitable[None]]) -> None:
         """Undo what concurrent changes have left: too few voters, or surplus ones."""
@@ -100,9 +103,10 @@ class Admissions:
             async with self._lock:
                 members = await self._call_cluster("list", {})
                 await read_membership()
-                if surplus := self._find_surplus_member(members):
-                    await self._add_placeholders(self._membership.replica_count)
+                if (surplus := self._find_surplus_member(members)) and surplus.is_learner:
                     await self._remove_member(surplus)
+                elif surplus:
+                    await self._remove_behind_barrier([surplus])
                 await self._add_placeholders(self._membership.replica_count - 1)
 
     def _find_surplus_member(self, members: list[Member]) -> Member | None:

@@ -196,18 +196,28 @@ def _plan_restart(
     if name in continuous and voters[name].commit_index < snapshot_index:
         return Wait("this disk is too far behind to confirm another replica's database", ends_continuity=True)
     older = {other for other, log in voters.items() if log.position < best.position}
+    # A removed replica's member may still run. Only a log that has its removal refuses it a vote.
+    is_removal_committed = best.voter_urls.keys() == _match_voters(best, disks).keys()
+    exposed = {
+        other for other in older if not is_removal_committed or voters[other].position < best.membership_position
+    }
+
+    def can_elect_older(members: set[str]) -> bool:
+        has_former_quorum = not is_forced and len(exposed & members) + 1 >= compute_majority(len(names) + 1)
+        return has_former_quorum or _has_quorum([voters[member] for member in older & members])
+
     # A continuous member counts even if it cannot start now, because it may start later without seeing this replica.
     selected = continuous | {other for other in ranking if other not in older or reports[other].phase is Phase.STARTING}
     witnesses = {other for other in usable if needs_all and (is_forced or voters[other].commit_index >= snapshot_index)}
     for other in ranking:
         is_needed = other in witnesses or len(selected.intersection(usable)) < quorum_size
-        if is_needed and not _has_quorum([voters[member] for member in older & (selected | {other})]):
+        if is_needed and not can_elect_older(selected | {other}):
             selected.add(other)
     if needs_all and name in usable and name not in selected | witnesses:
         return Wait(
             f"the databases of {_format_names(selected)} are unconfirmed, and this disk is too far behind to decide"
         )
-    is_safe = name not in older - continuous or not _has_quorum([voters[member] for member in older & selected])
+    is_safe = name not in older - continuous or not can_elect_older(selected)
     if name not in selected or not is_safe:
         return _wait_for_quorum(selected - {name}, summary)
     # An intact disk can fall behind once a copy completes the quorum, but it has every entry up to that copy.
