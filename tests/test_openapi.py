@@ -62,6 +62,7 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     candidate_version = call_operation("get_retrain", id=candidate_id, query="wait=55")["version"]
     call_operation("promote_candidate", body={"version": candidate_version})
     call_operation("forget_workers", body={"site": "default"})
+    call_operation("change_replicas", 400, body={"replicas": [{"name": "replica-0", "url": cluster.urls[0]}]})
     call_operation("set_schedule", body={"interval_seconds": 1800})
     call_operation("create_retrain", body={"snapshot": "hour-1", "model": "other"})
     revision = json.loads(send_request(f"{cluster.urls[0]}/readyz", None)[2])["revision"]

@@ -13,6 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+from tests.faults.harness.membership import SCENARIO_OPTIONS
 from tests.faults.harness.schedule import add_backups, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
@@ -41,7 +42,11 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
             trial.cluster.snapshots.write_contents(region_count=1)
         await trial.run_episodes(episodes)
 
-    result = run_trial(directory, run_episodes, **options)
+    return run_scenario(directory, run_episodes, options)
+
+
+def run_scenario(directory, scenario, options):
+    result = run_trial(directory, scenario, **options)
     if not result.findings.violations:
         shutil.rmtree(directory)
     return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts
@@ -76,6 +81,11 @@ def main():
             directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
             options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters)
             directories[executor.submit(run_cluster, directory, *options)] = directory
+        for scenario, options in () if arguments.only else SCENARIO_OPTIONS.items():
+            directory = root / f"seed-{arguments.seed}-{scenario.__name__}"
+            directories[executor.submit(run_scenario, directory, scenario, options | {"seed": arguments.seed})] = (
+                directory
+            )
         for future in as_completed(directories):
             results.append(future.result())
             findings, injected, *_ = results[-1]
