@@ -13,6 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+from tests.faults.harness.membership import SCENARIO_OPTIONS
 from tests.faults.harness.schedule import add_backups, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
@@ -45,7 +46,11 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
             trial.cluster.snapshots.write_contents(region_count=1)
         await trial.run_episodes(add_terminations(episodes))
 
-    result = run_trial(directory, run_episodes, has_summaries=has_summaries, **options)
+    return run_scenario(directory, run_episodes, options | {"has_summaries": has_summaries})
+
+
+def run_scenario(directory, scenario, options):
+    result = run_trial(directory, scenario, **options)
     if not result.findings.violations:
         shutil.rmtree(directory)
     return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts
@@ -80,6 +85,11 @@ def main():
             directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
             options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters, arguments.ids)
             directories[executor.submit(run_cluster, directory, *options, arguments.summaries)] = directory
+        for scenario, options in () if arguments.only else SCENARIO_OPTIONS.items():
+            directory = root / f"seed-{arguments.seed}-{scenario.__name__}"
+            directories[executor.submit(run_scenario, directory, scenario, options | {"seed": arguments.seed})] = (
+                directory
+            )
         for future in as_completed(directories):
             results.append(future.result())
             findings, injected, *_ = results[-1]

@@ -179,6 +179,15 @@ class ReplicaPool:
             order.demote_endpoint(leader)
         return _check_status(response)
 
+    def download(self, path: str, check_response: Callable[[HttpResponse], None]) -> HttpResponse:
+        """GET a large file from the replica of the polls. An `OSError` from `check_response` moves on to the next."""
+
+        def send_download(endpoint: Endpoint) -> HttpResponse:
+            check_response(response := self._send_request(endpoint, "GET", path, None, self._request_timeout_seconds))
+            return response
+
+        return self._fail_over(self._poll_order, send_download, lambda response: False, self._timeout_seconds)
+
     def _rebalance_polls(self) -> None:
         """Try a random replica first and the current one second, so that a restarted replica gets readers again."""
         self._rebalance_time = time.monotonic() + _RANDOM.uniform(*REBALANCE_SECONDS)

@@ -41,6 +41,8 @@ class ConsensusTimeouts(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     """How long a write may take before its outcome is reported as unknown."""
     unresponsive_member: float = 10.0
     """How long the etcd member may ignore requests, or wait for a quorum after a restart, before it is stopped."""
+    eviction: float = 20.0
+    """How long a replica may answer no other before it is evicted, so that a restart does not wait for it."""
 
     def __post_init__(self) -> None:
         for field, value in msgspec.structs.asdict(self).items():
@@ -67,10 +69,6 @@ class ConsensusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         peer_urls = [replica.etcd_peer_url for replica in self.replicas]
         if len(names) > 1 and (None in peer_urls or len(set(peer_urls)) < len(names)):
             raise ValueError(f"every replica needs a distinct etcd_peer_url: {peer_urls}")
-
-    @property
-    def majority(self) -> int:
-        return compute_majority(len(self.replicas))
 
     def get_replica(self, name: str) -> ReplicaConfig:
         """Raises `KeyError` if no replica has `name`."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from detnewton.data.chunks import ChunkSummary
+from detnewton.data.id_blocks import SnapshotDictionaries
 from detnewton.data.loading import SplitSource, Verification
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
@@ -121,6 +122,7 @@ class SplitCache:
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
+        self.dictionaries = SnapshotDictionaries(lambda byte_count: self.release_bytes(-byte_count))
         self._untrimmed_byte_count = 0
         """About what summaries, and the chunks that they replaced, have freed on the heap since it was trimmed."""
         self._splits: dict[SplitKey, CachedSplit] = {}

@@ -43,7 +43,6 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
-from detnewton.objective.encoding import group_feature_names
 from detnewton.optimizer.summaries.anchor import Anchor
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
@@ -342,6 +341,11 @@ class SplitPipeline:
                     self._trim_backup(split)
                     self._update_finished(split)
 
+    def is_streaming(self, scan: Scan) -> bool:
+        """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""
+        with self._condition:
+            return any(not split.taken_chunks <= split.cached.chunks.keys() for split in scan.splits)
+
     def read_resident_chunks(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
         """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it."""
 
@@ -450,7 +454,13 @@ class SplitPipeline:
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
         source = source.count_reads(self.count_read_bytes)._replace(corrections=cached.corrections)
-        reader = SplitReader(source, *cached.key.columns, is_direct=is_direct, decode_semaphore=self._decode_semaphore)
+        reader = SplitReader(
+            source,
+            *cached.key.columns,
+            is_direct=is_direct,
+            decode_semaphore=self._decode_semaphore,
+            dictionaries=self._cache.dictionaries,
+        )
         is_decoding = False
         try:
             # A repeated read is compared with the content hashes of the verified chunks instead.
@@ -492,12 +502,12 @@ class SplitPipeline:
             has_many_stalls = sum(other.is_stalled for other in self._loads.values()) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or (byte_count and cached.batch_byte_count is None):
             probe_first_reads(source, report_progress)
-        column_names = list(group_feature_names(feature_names, encoding))
+        column_names = encoding.list_input_names() if encoding else list(feature_names)
         if cached.batch_byte_count is None:
             cached.batch_byte_count = check_batch_bytes(
                 source,
                 self.memory_limit,
-                encoding.list_categorical_names() if encoding else (),
+                encoding.list_text_names() if encoding else (),
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=[*get_role_columns(settings), *column_names],

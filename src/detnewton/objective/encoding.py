@@ -68,11 +68,13 @@ class IdColumn(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True)
     """If set, the cells are numbers, and the id is the count of the edges that do not exceed the cell."""
     vector_length: int = 0
     """If set, the cells are sparse vectors. Each index is an id, whose coefficient is multiplied by the element."""
+    is_list: bool = False
+    """The setting `ids` names it, and it has a list type."""
 
     @property
     def selected_name(self) -> str:
-        """Its entry among a snapshot's selected columns, which like `NAME[i]` shows the length of a vector."""
-        return f"{self.name}[:{self.vector_length}]" if self.vector_length else self.name
+        """Its entry among a snapshot's selected columns, which like `NAME[i]` shows the shape of its cells."""
+        return f"{self.name}[:{self.vector_length or '*'}]" if self.vector_length or self.is_list else self.name
 
 
 class IdField(msgspec.Struct, frozen=True):
@@ -109,6 +111,16 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_feature_names(self) -> list[str]:
         return [feature.name for feature in self.list_features()]
+
+    def list_input_names(self) -> list[str]:
+        """Return the columns that are read."""
+        id_names = [column.name for column in list_id_columns(self.id_fields or ())]
+        return list(dict.fromkeys([*(column.name for column in self.columns), *id_names]))
+
+    def list_text_names(self) -> list[str]:
+        """Return the columns that may hold text."""
+        columns = (item for item in list_id_columns(self.id_fields or ()) if item == IdColumn(item.name))
+        return list(dict.fromkeys([*self.list_categorical_names(), *(column.name for column in columns)]))
 
     def list_numeric_names(self) -> list[str]:
         return [column.name for column in self.columns if column.categories is None]

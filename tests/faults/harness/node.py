@@ -24,7 +24,8 @@ class NodeProcess:
         self.is_paused = False
         self.install_patch = install_defect
         """Called in the node's process at each start."""
-        self._arguments = (node, config, self.control, log_connection)
+        self.config = config
+        self._node, self._arguments = node, (self.control, log_connection)
         self._child = None
 
     @property
@@ -35,7 +36,7 @@ class NodeProcess:
     async def start(self, armed_stage=0):
         self.control.armed_stage = armed_stage
         self._child = CONTEXT.Process(
-            target=launcher.run_node, args=(*self._arguments, self.install_patch), daemon=True
+            target=launcher.run_node, args=(self._node, self.config, *self._arguments, self.install_patch), daemon=True
         )
         self._child.start()
         for listener in self.listeners:

@@ -1,13 +1,11 @@
 """The cells of one id field in consecutive rows."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from detnewton.numerics.ids.dictionary import IdDictionary
-
-MAX_ID_VALUE = 1e15
-"""The largest magnitude in `IdBlock.values`. Its square must fit in float32."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -22,6 +20,13 @@ class IdBlock:
     values: np.ndarray | None = None
     """float32 and finite, one for each entry of `slots`. They require `offsets`, and are 1 by default."""
 
+    def __post_init__(self) -> None:
+        for array, dtype in zip(self.get_arrays(), (np.uint32, np.int64, np.float32), strict=True):
+            if array.dtype != dtype or not array.flags.c_contiguous:
+                raise ValueError(
+                    f"expected contiguous {dtype.__name__}, got {array.dtype} with strides {array.strides}"
+                )
+
     @property
     def row_count(self) -> int:
         return len(self.slots) if self.offsets is None else len(self.offsets) - 1
@@ -34,6 +39,20 @@ class IdBlock:
         """Return the slots, offsets and values as kernels take them: an absent array is empty."""
         offsets = np.empty(0, np.int64) if self.offsets is None else self.offsets
         return self.slots, offsets, np.empty(0, np.float32) if self.values is None else self.values
+
+    @cached_property
+    def extents(self) -> tuple[int, ...]:
+        """The address and the length of each of `get_arrays`."""
+        return tuple(value for array in self.get_arrays() for value in (array.ctypes.data, len(array)))
+
+    def take_rows(self, rows: np.ndarray) -> "IdBlock":
+        if self.offsets is None:
+            return IdBlock(self.dictionary, self.slots.take(rows))
+        lengths = self.offsets[rows + 1] - self.offsets[rows]
+        offsets = np.append(0, np.cumsum(lengths))
+        entries = np.repeat(self.offsets[rows] - offsets[:-1], lengths) + np.arange(offsets[-1])
+        values = None if self.values is None else self.values[entries]
+        return IdBlock(self.dictionary, self.slots[entries], offsets, values)
 
     def slice_rows(self, start: int, stop: int) -> "IdBlock":
         if self.offsets is None:

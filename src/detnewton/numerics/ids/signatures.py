@@ -13,11 +13,13 @@ INTERLEAVED_SUM_COUNT = 4
 ID_KERNELS = {
     "row_kernels": {
         "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
-        "add_id_margins": "I1 l1 f1 d1 d1",
-        "add_id_products": "I1 l1 f1 d1 ?0 d1 d1",
+        "add_squared_norms": "f3 d1 d1 d1",
+        "measure_extremes": "f3 f1 d1 i1",
+        "add_id_margins": "l2",
+        "add_id_products": "l2 ?0 d1",
         "count_votes": "I1 I1 i1 d1 i1 d1",
         "gather_slots": "f1 i1 d1",
-        "scatter_slots": "d1 i1 d1",
+        "scatter_slots": "d1 d0 i1 d1",
     },
     "coarse_kernels": {
         "transform_rows": "I1 l1 f1 i1 I1 I1 I1 I1 I1 f1 H1 f1",
@@ -42,6 +44,7 @@ ID_KERNELS = {
         "add_sparse": "L1 f1 d1",
         "merge_votes": "l1 i1 d1 i1 d1",
     },
+    "hash_kernels": {"hash_texts": "B1 l1 l1 B1 L1 ?1", "hash_integers": "L1 l0 L1"},
     "key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",
         "find_keys": "L1 I1 L1 I1",

@@ -13,6 +13,7 @@ from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, Databa
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberList, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess, lacks_space
 from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, EtcdStore
+from detnewton.storage.consensus.etcd.wal import create_empty_log
 from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Resume, must_stop_for_restart
@@ -64,9 +65,13 @@ class MemberRunner:
             self._state.update_report(phase=Phase.LEARNING, disk=None)
         else:
             self._state.update_report(phase=Phase.STARTING)
-        if initial_cluster := self._get_initial_cluster(start):
+        empty_log = start.empty_log if isinstance(start, Resume) else None
+        if (initial_cluster := self._get_initial_cluster(start)) or empty_log:
             self._state.voter_status = self._state.defect = self._state.start_failure = None
             await asyncio.to_thread(self._member.delete_data)
+            if empty_log:
+                directory = self._member.data_directory
+                await asyncio.to_thread(create_empty_log, directory, empty_log.cluster_id, empty_log.member_id)
         elif isinstance(start, Resume) and start.accepts_copy:
             self._member.database_origin.stop_tracking()
         else:
@@ -128,7 +133,8 @@ class MemberRunner:
         if isinstance(start, LearnerAdmission):
             return InitialCluster(start.peer_urls)
         token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
-        return InitialCluster({replica.name: str(replica.etcd_peer_url) for replica in self._config.replicas}, token)
+        replicas = (*self._peers.membership.current.replicas, *self._config.replicas)
+        return InitialCluster({r.name: str(r.etcd_peer_url) for r in replicas if r.name in start.founders}, token)
 
     async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
         factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, LearnerAdmission) else 1
@@ -169,7 +175,7 @@ class MemberRunner:
                     with suppress(StoreError):
                         if (comparison := await self._confirm_database(witness_names)).is_confirmed:
                             return
-                        if len(comparison.differing_names) >= self._config.majority:
+                        if len(comparison.differing_names) >= self._peers.membership.majority:
                             raise MemberError(comparison.describe_failure())
                         self._state.update_report(is_unconfirmed=True)
                         self._state.set_problem(comparison.describe_failure())
@@ -184,7 +190,7 @@ class MemberRunner:
         Raft drops a change while that of another moved member is pending. etcd refuses a URL that another member has.
         """
         peer_urls = [self._member.peer_url]
-        for _ in range(self._config.majority):
+        for _ in range(self._peers.membership.majority):
             with suppress(StoreError):
                 status, members = await self._probe_member(), await self._store.list_members()
                 own = next((item for item in members if status and item.member_id == status.header.member_id), None)
@@ -288,5 +294,8 @@ class MemberRunner:
             await asyncio.sleep(self._timeouts.raft_election)
             reports = await self._peers.collect_reports()
             self._state.update_report(quorum_round_trip_seconds=self._peers.compute_quorum_round_trip())
-            if must_stop_for_restart(self._state.report, list(reports.values()), self._config.majority):
+            if not self._peers.membership.has_replica(self._peers.caller.name):
+                await self.transfer_leadership()
+                raise MemberError("this replica has been removed")
+            if must_stop_for_restart(self._state.report, list(reports.values()), self._peers.membership.majority):
                 raise MemberError("no quorum: comparing this disk with those of the restarted replicas")

@@ -20,6 +20,7 @@ from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import LogReader
+from detnewton.storage.consensus.recovery.evictions import complete_disk
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase, Report
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Plan, Rejoin, Resume, Wait, plan_start
@@ -51,7 +52,7 @@ class MemberSupervisor:
         self.state = MemberState(peers.caller.name, store)
         self.runner = MemberRunner(config, member, store, peers, self.state, comparer)
         self._timeouts = config.timeouts
-        self._names = [replica.name for replica in config.replicas]
+        self._membership = peers.membership
         self._member = member
         self._peers = peers
         self._before_voting = before_voting
@@ -62,6 +63,11 @@ class MemberSupervisor:
 
     async def read_report(self) -> Report:
         """Return the report for a peer. A starting member may have acknowledged writes since its disk was inspected."""
+        self.state.update_report(
+            silent_seconds=self._peers.get_silent_seconds(),
+            membership=self._membership.current,
+            stored_generation=self._membership.stored_generation,
+        )
         if self.state.report.phase is not Phase.STARTING:
             return self.state.report
         disk = await self._inspections.read_shared(None)
@@ -90,8 +96,11 @@ class MemberSupervisor:
         await asyncio.to_thread(self._member.database_origin.restore_link)
         disk = await asyncio.to_thread(self._inspect_disk)
         cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
-        if disk.log is None:  # This member cannot start, so the others need not wait for the repair.
+        if disk.log is None:  # The others need not wait for the repair to learn that.
             self.state.update_report(disk=disk)
+        else:
+            self._peers.evicted_names = set(disk.log.eviction_ids)
+        repaired_names = self._peers.list_replica_names()
         if not disk.is_continuous:
             try:
                 await self._repair_other_data()
@@ -104,7 +113,10 @@ class MemberSupervisor:
         has_been_refused = False
         while True:
             waited_seconds = time.monotonic() - start_time
-            match await self._make_plan(disk, cluster_version):
+            plan = await self._make_plan(disk, cluster_version)
+            if self._peers.list_replica_names() != repaired_names:
+                raise MemberError("the set of replicas has changed")
+            match plan:
                 case Bootstrap() | Resume() as start:
                     return start
                 case Wait(reason, ends_continuity):
@@ -126,6 +138,9 @@ class MemberSupervisor:
             await asyncio.sleep(min(_MINIMUM_INTERVAL + waited_seconds / 20, _MAXIMUM_INTERVAL))
 
     def _inspect_disk(self) -> Disk:
+        return complete_disk(self._read_disk(), self._member, self._membership)
+
+    def _read_disk(self) -> Disk:
         try:
             log = self._log_reader.read_state()
         except (ValueError, OSError) as error:
@@ -180,7 +195,14 @@ class MemberSupervisor:
     async def _plan_from_reports(self) -> Plan:
         name = self.state.report.name
         reports = await self._peers.collect_reports() | {name: self.state.report}
-        return plan_start(name, self._names, reports, self._peers.incompatible_names)
+        if any(report.is_forced for report in reports.values()):
+            self._peers.expire_silent_replicas()
+        if not self._membership.has_replica(name):
+            return Wait(
+                f"the cluster's replicas are {', '.join(self._peers.list_replica_names())}: "
+                "add this one with `detnewton replica apply`, or stop it"
+            )
+        return plan_start(name, self._peers.list_replica_names(), reports, self._peers.incompatible_names)
 
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.
