@@ -32,7 +32,7 @@ def enter_phase(tmp_path):
 def test_rotation_with_rolling_restarts_keeps_serving_and_ends_the_old_credentials(tmp_path):
     write_shards(tmp_path / "data" / "hour-1", shard_count=1)
     (tmp_path / "data" / "hour-1" / "_SUCCESS").touch()
-    with run_rolling_deployment(tmp_path) as deployment:
+    with run_rolling_deployment(tmp_path, worker_count=0) as deployment:
         old_reader, ca_file = deployment.create_client("reader"), deployment.credential_directory / "ca.crt"
         old_tokens = [read_token(deployment.credential_directory, role) for role in (Role.READER, Role.OPERATOR)]
         old_certificate = ca_file.read_text()
@@ -44,6 +44,8 @@ def test_rotation_with_rolling_restarts_keeps_serving_and_ends_the_old_credentia
             deployment.rotate_credentials(phase)
             deployment.restart_nodes(reader)
 
+        deployment.workers.append("worker-0")
+        deployment.start_node("worker-0")
         retrain = operator.wait_for_retrain(operator.submit_retrain("hour-1"))
         assert deployment.create_client("reader").get_model().version == retrain.version
         assert old_certificate not in ca_file.read_text()
