@@ -1,4 +1,4 @@
-# A disk that is lost while another replica rejoins stops the cluster (open)
+# A disk that is lost while another replica rejoins stops the cluster
 
 **Found by** a model that wrote none of the code, testing recovery. One of three replicas restarted, and a second lost its disk while the first was a
 learner. That takes about a second, or 12 to 20 s at a round trip of 190 ms. Every replica then answers 503, also with `--force-recovery`.
@@ -16,3 +16,5 @@ The reason says that more replicas with data are needed, for which the manual pr
 | Let a restarted member vote at once | That is the [rollback](replica-recovery.md) which the rejoin prevents |
 
 **Test.** `test_cluster_restarts_if_a_disk_is_lost_while_another_replica_is_a_learner` in `tests/consensus/test_planning.py` is an expected failure.
+
+**Closed** by [eviction](eviction.md): the lost voter starts from an empty log under its former id. The test now passes, and has a namesake with processes in `tests/consensus/test_eviction.py`.

@@ -102,3 +102,5 @@ but peers would count blobs that are not yet durable.
 **Test.** `test_replicas_that_catch_up_together_share_the_copy` in `tests/history/test_repair.py`.
 
 **Cost.** Up to 15 further listings of each peer's blobs, if more than 256 must be copied. Each can wait 1 s for a frozen peer.
+
+The entries are now copied [in bulk](bulk-catch-up.md).

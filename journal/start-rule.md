@@ -66,3 +66,5 @@ Both gaps were later shown to lose versions, and are closed outside the plan: se
   minority. With two such replicas of five, the head of the chain is committed by two of three voters.
 - A starting member reports its log as it was before the start. If its coordinator is paused in that phase while the
   member acknowledges writes, and the other holders then return on old disks, the report understates its log.
+
+A restart no longer waits for an [evicted](eviction.md) replica.

@@ -1,0 +1,54 @@
+# Changing the set of replicas
+
+## Problem
+
+Going from three to five replicas needed a backup, a restore and an outage, because each node took the set from its configuration.
+
+## Options
+
+| Where the set is stored | Verdict |
+|---|---|
+| The configuration, with a rolling restart | Replicas with three and with five names have majorities that do not intersect |
+| etcd's member list | It lacks a replica during each rejoin, and has no API addresses |
+| The archive's head | Backups would carry it into a deployment of another size, and the supervisor needs it before any head |
+| An etcd key, copied to a file and passed on in reports | Chosen. The leader writes it under its fence between two commits, and a new leader reads it from its own member |
+
+No joint configuration is needed, because the set of four is one: three of four contain two of the three, and are three of the five.
+Four replicas tolerate one damaged disk, so etcd may have three voters then, as the rule of N - 1 voters already allows. A new replica
+is therefore added like one that has stopped as a learner. It copies the archive before that.
+
+Each request makes one change and names the generation that it follows, so a delayed copy changes nothing.
+
+## What the model found
+
+The model and its results are in [eviction](eviction.md). Without these precautions, it loses confirmed writes.
+
+| Counterexample | Unsafe cases | Precaution |
+|---|---|---|
+| etcd's leader has not applied the fourth promotion, so two of three commit the set of five | 473 of 39,172 | A barrier before each change |
+| Two old disks of five are a majority of the former three, and show the third as evicted | Not counted | A replica reports no eviction while its configuration names a replica that its disk lacks |
+| Both removed members keep running, and have a quorum of five with one old disk | Not counted | The first must report that it has stopped, or the operator declares it |
+| One removed member keeps running, with one old and one lagging disk | 1,888 of 41,747 | The start rule counts one unseen member beside the logs that lack the last change |
+
+I had foreseen only the second. Its precaution needs the new configuration on every replica's machine before the change, which no
+code checks. It matters only if two old disks both date from an eviction among three replicas.
+
+## Workers, relays and clients
+
+After the first change, each hub sends the replicas' URLs on every connection, and relays pass them on. Nodes dial those and their
+configured ones. Clients learn no URLs: any replica serves reads and forwards writes, so they need one that remains. A leader that is to be
+removed resigns first.
+
+## Measured
+
+With the load and the checker of `tests/faults/harness/membership.py`. No read of a remaining replica failed. A removed one answers 503.
+
+| Change | Longest gap in reads, s | In publication, s |
+|---|---|---|
+| 3 to 5 | 0.4, 0.4 | 3.0, 2.4 |
+| 5 to 3, removing the leader | 0.2, 0.6 | 2.1, 3.6 |
+| 5 to 3, removing two dead replicas | 0.1, 0.5 | 1.8, 1.8 |
+
+With TLS and the manual's steps, 3 to 5 and back twice took 2.9, 1.4, 8.0 and 2.0 s, and none of 365 reads failed.
+
+Not run: a crash in the middle of a change, other than in the model; distant sites.
