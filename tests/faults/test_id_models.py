@@ -2,7 +2,8 @@
 
 import itertools
 
-from tests.faults.harness import defects
+from detnewton.retrain import collector
+from tests.faults.harness import defects, scenarios
 from tests.faults.harness.schedule import add_backups, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
 
@@ -33,3 +34,19 @@ def test_checker_catches_a_wrong_step_and_a_wrong_sum(tmp_path):
     assert any("the step of version" in message for message in violations["P5"])
     assert any("the id sums of version" in message for message in violations["P1"])
     assert "P5" in violations["audit"][0]
+
+
+def count_backups_at_once():
+    collector._MAX_PENDING_ID_BYTES = 0
+
+
+def test_backup_beyond_the_leaders_memory_replaces_its_primary_and_a_lost_shard_is_declared(tmp_path):
+    async def run_scenarios(trial):
+        trial.use_ids()
+        retrain_id, replies = await scenarios.answer_from_primary_and_backup(trial)
+        assert replies == ["accepted", "stale_allocation"]
+        await trial.clients.wait_for_retrain(retrain_id)
+        await scenarios.retrain_without_reader_of_8_percent(trial)
+
+    result = run_passing_trial(tmp_path, run_scenarios, has_pool=True, install_defect=count_backups_at_once)
+    assert result.findings.counts["published models with missing shards"]
