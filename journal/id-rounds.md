@@ -52,6 +52,10 @@ The relay's fan-out of 1.6 GB a round is the largest term, and needs about 5 Gbi
 Not built: sending a worker only its own ids, and steps rounded to 16 bits and sent as differences. Each needs memory in the
 worker and a fallback for backups.
 
+`python -m tests.faults.long_run --ids --replicas 3 --workers shards --clusters 10 --only 0` passed with 45 faults, 74 retrains and 8 leader
+changes. The largest step error beyond float32's rounding was 1.5e-15, and the largest gap 3.3e-8. An earlier run failed only because
+the checker read a field that had been renamed. The rest of the schedule was not run.
+
 ## Wrong guesses
 
 - The checker's first version ignored a `LookupError` in its check of the sums, to skip lost blobs. A renamed field then disabled the check silently.
