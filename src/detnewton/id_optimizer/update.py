@@ -25,7 +25,7 @@ from detnewton.optimizer.update import Update
 _MAX_PAIR_COUNT = 8
 _OBJECTIVE_RESOLUTION = 1e-11
 """A smaller relative change of the objective is lost in rounding, so the two gradients give its sign."""
-_REBUILD_DECREASE = 1e-3
+_REBUILD_DECREASE = 5e-3
 """A step that is predicted to lower the objective by this share changes the curvatures enough for a rebuild."""
 _MAX_PRECONDITIONER_AGE = 12
 _UNDERSHOOT_SLOPE_RATIO = 0.3
@@ -35,6 +35,8 @@ _MAX_TAIL_SHARE = 0.6
 _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
 """Below this, the next point may be certified, so its round sums the dense Hessian."""
 _MIN_PREDICTED_DECREASE = 1e-28
+_MAX_WARM_LOSS_RATIO = 1.5
+"""To the loss of the intercept alone."""
 
 
 class IdStepRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -82,7 +84,7 @@ class _IdRound:
             self._start(parent.dense.is_warm, "the first gradient and the structure of the fields")
             return self._build_update()
         objective, squared_norm = self._compute_objective()
-        if not parent.history and parent.dense.is_warm and not objective < self._compute_entropy():
+        if not parent.history and parent.dense.is_warm and not objective < self._compute_warm_limit():
             self._start(False, "the warm start is worse than the intercept alone")
         elif not parent.history or self._is_lower(objective):
             self._accept_point(objective)
@@ -101,10 +103,11 @@ class _IdRound:
         penalty = state.dense.frame.penalty.compute_value(state.point.dense) + state.id_l2 * squared_norm / 2
         return float(self._step.mean_terms[Term.LOSS]) + penalty, squared_norm
 
-    def _compute_entropy(self) -> float:
+    def _compute_warm_limit(self) -> float:
+        """Return the objective above which a warm start is discarded."""
         assert self._parent.dense.moments
         rate = compute_click_rate(self._parent.dense.moments)
-        return 1.5 * (-rate * math.log(rate) - (1 - rate) * math.log1p(-rate))
+        return _MAX_WARM_LOSS_RATIO * (-rate * math.log(rate) - (1 - rate) * math.log1p(-rate))
 
     def _get_slopes(self) -> tuple[float, float]:
         """Return the objective's slope along the last move, at its start and at its end."""
@@ -182,7 +185,7 @@ class _IdRound:
         slope = max(self._step.compute_slope(step), 0.0)
         # A step spreads the margins, which raises the mean probability of the rare class.
         variance = slope / max(progress.curvature_sum, 1e-300)
-        length = _choose_length(variance)
+        length = 1 / (1 + math.sqrt(variance))
         assert state.dense.moments
         decision = IdDecision(
             kind=kind,

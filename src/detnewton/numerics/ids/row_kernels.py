@@ -11,6 +11,8 @@ from detnewton.numerics.kernels import compile_kernel, evaluate_row
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, MAX_MARGIN
 
 _PREFETCH_DISTANCE = 96
+_MIN_RESIDUAL = 1e-20
+"""A row with a smaller one has the curvature 0, so that the certificate can ignore its extreme values."""
 
 
 @compile_kernel()
@@ -71,7 +73,8 @@ def _evaluate_losses(
         margin = residuals[i] + intercept
         residual, loss = evaluate_row(margin, labels[i])
         margins[i] = min(max(margin, -MAX_MARGIN), MAX_MARGIN)
-        residuals[i], curvatures[i] = weights[i] * residual, weights[i] * abs(residual) * (1 - abs(residual))
+        curvature = abs(residual) * (1 - abs(residual)) * (abs(residual) > _MIN_RESIDUAL)
+        residuals[i], curvatures[i] = weights[i] * residual, weights[i] * curvature
         residual_sum += weights[i] * residual
         loss_sum += weights[i] * loss
     sums[-2] += residual_sum
