@@ -106,6 +106,7 @@ def fit_scipy(matrix, labels, l2, target):
 def write_vw_text(matrix, labels, dense_count, path):
     """Integer feature names are not hashed, so no ids collide."""
     indices, values = (array.reshape(len(labels), -1) for array in (matrix.indices, matrix.data))
+    indices = np.where(indices == VW_CONSTANT_INDEX % 2 ** matrix.shape[1].bit_length(), matrix.shape[1], indices)
     columns = [np.where(labels > 0, "1", "-1"), np.full(len(labels), "|")]
     for index in range(dense_count):
         texts = pa.array(values[:, index].astype(np.float32)).cast(pa.string())
@@ -119,12 +120,15 @@ def fit_vowpal_wabbit(directory, shape, l2, pass_count):
     options = (
         f"--bfgs --mem 10 --passes {pass_count:.0f} --termination 1e-9 --l2 {l2 * shape[0]} --no_bias_regularization"
     )
-    options += " -d rows.txt -c -b 24 --holdout_off --loss_function logistic --readable_model model.txt --quiet"
+    options += f" -d rows.txt -c -b {shape[1].bit_length()}"
+    options += " --holdout_off --loss_function logistic --readable_model model.txt --quiet"
     subprocess.run([sys.executable, "-m", "vowpalwabbit", *options.split()], cwd=directory, check=True)
-    weights = np.zeros(2**24)
+    weights = np.zeros(2 ** shape[1].bit_length())
     for index, value in re.findall(r"^(\d+):(\S+)", (directory / "model.txt").read_text(), re.MULTILINE):
         weights[int(index)] = float(value)
-    return weights[: shape[1]], weights[VW_CONSTANT_INDEX]
+    constant_index = VW_CONSTANT_INDEX % len(weights)
+    intercept, weights[constant_index] = weights[constant_index], weights[shape[1]]
+    return weights[: shape[1]], intercept
 
 
 def run_spark(directory, l2, iteration_count):
