@@ -87,6 +87,7 @@ def print_omitted_values(model: Model) -> None:
 def describe_model(model: Model) -> str:
     missing = f", missing shards: {', '.join(model.missing_shards)}" if model.missing_shards else ""
     ids = f"{sum(model.ids.id_counts)} ids in {len(model.id_fields)} fields, " if model.ids else ""
+    missing += f", suspended sites: {', '.join(model.suspended_sites)}" if model.suspended_sites else ""
     return (
         f"version {model.version}: {len(model.feature_names)} features, {ids}"
         f"{'converged' if model.converged else 'not converged'} after {model.round_count} rounds "

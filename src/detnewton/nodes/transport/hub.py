@@ -29,6 +29,7 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UpstreamMessage,
+    UpstreamStalled,
     VectorBlob,
     VectorsMissing,
     WorkerJoined,
@@ -43,6 +44,7 @@ from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Regi
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
+    ListingRequest,
     Rejection,
     RejectionReason,
     RoundRequest,
@@ -257,6 +259,14 @@ class Hub:
     def send_rejection(self, rejection: Rejection) -> None:
         """Deliver a rejection that was not returned by `handle_message`, like an acknowledgement."""
         self._registry.send_reply(rejection)
+
+    def send_listing_request(self, request: ListingRequest) -> None:
+        """Deliver `request` once, like an acknowledgement."""
+        self._registry.send_reply(request)
+
+    def announce_upstream_stall(self) -> None:
+        for connection in self._registry.connections:
+            connection.channel.send(encode_value(UpstreamStalled()), UpstreamStalled)
 
     def forward_path_message(self, message: PathMessage) -> None:
         """On a relay: deliver the leader's `message` to the worker that it names."""

@@ -29,6 +29,7 @@ from detnewton.nodes.transport.frames import (
     RequestCleared,
     Subscribe,
     Unsubscribe,
+    UpstreamStalled,
     VectorBlob,
     VectorsMissing,
     WorkerReplaced,
@@ -38,6 +39,7 @@ from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
+    ListingRequest,
     Rejection,
     RejectionReason,
     RoundRequest,
@@ -136,8 +138,10 @@ class Uplink:
         on_reference: Callable[[str, bytes], None] = lambda _digest, _blob: None,
         on_replacement: Callable[[Link, WorkerReplaced], None] = _close_replaced_link,
         on_path_message: Callable[[PathMessage], None] = lambda _message: None,
+        on_listing_request: Callable[[ListingRequest], None] = lambda _request: None,
     ) -> None:
-        """The callbacks are for a relay, which passes these messages on to its workers."""
+        """A relay passes the messages of the callbacks on to its workers."""
+        self._on_listing_request = on_listing_request
         self._on_reference = on_reference
         self._on_replacement = on_replacement
         self.links: list[Link] = []
@@ -176,11 +180,11 @@ class Uplink:
 
     def add_link(self, link: Link) -> None:
         self.links.append(link)
-        link.channel.on_stall = lambda: self._suspect_links([link])
+        link.channel.on_stall = lambda: self.suspect_links([link])
         link.channel.get_suspicion_factor = lambda: self._suspicion_factor
         self._listener.handle_link_opened(link)
         # A working path is left only for one that has answered a probe.
-        self._suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
+        self.suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
 
     def remove_link(self, link: Link) -> None:
         self.links.remove(link)
@@ -197,10 +201,14 @@ class Uplink:
                 case Rejection():
                     level = logging.WARNING if message.reason is RejectionReason.MALFORMED else logging.INFO
                     logger.log(level, "rejected by %s: %s %s", link.url, message.reason, message.detail)
+                case ListingRequest():
+                    self._on_listing_request(message)
                 case EpochStarted():
                     link.epoch = message.epoch
                 case PathStalled() | PathProbe():
                     self._handle_path_message(link, message)
+                case UpstreamStalled():
+                    self.suspect_links([link])
                 case WorkerReplaced():
                     self._on_replacement(link, message)
                 case ReferenceBlob():
@@ -242,14 +250,14 @@ class Uplink:
                 self._on_path_message(message)
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
-                self._suspect_links([other for other in self.links if _is_preferred(other, link)])
+                self.suspect_links([other for other in self.links if _is_preferred(other, link)])
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
             active and _is_preferred(link, active) and link.assignment != active.assignment
         ):
             self._restore_link(link)
 
-    def _suspect_links(self, links: list[Link]) -> None:
+    def suspect_links(self, links: list[Link]) -> None:
         for link in links:
             link.is_suspected = True
         self._schedule_probes()
