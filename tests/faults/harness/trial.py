@@ -40,8 +40,8 @@ class Trial:
         self._retraining = None
         self._is_stopping = False
 
-    def start_readers(self):
-        for replica in self.cluster.replicas:
+    def start_readers(self, replicas=None):
+        for replica in replicas or self.cluster.replicas:
             self._start_task(self.clients.read_continuously(replica))
             for channel in ("latest", "published"):
                 self._start_task(self.clients.follow_channel(replica, channel))
@@ -170,7 +170,7 @@ def run_trial(
     has_pool=False,
     install_defect=None,
     awaits_recovery=True,
-    has_summaries=False,
+    **options,
 ):
     """Await `scenario(trial)` on a new cluster with readers on every replica, then check the recorded history.
 
@@ -181,7 +181,7 @@ def run_trial(
 
     async def run_cluster():
         async with (
-            open_cluster(directory, replica_count, seed, install_defect, has_pool, has_summaries) as cluster,
+            open_cluster(directory, replica_count, seed, install_defect, has_pool, **options) as cluster,
             contextlib.aclosing(Clients(cluster, seed)) as clients,
         ):
             trial = Trial(cluster, clients)
