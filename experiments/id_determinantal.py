@@ -3,7 +3,7 @@
     python -m experiments.id_determinantal
 
 A weighted average of local dense steps is the gradient times the weighted average of the local inverses. It knows
-nothing of the ids, so the variants replace the dense block of the coarse Hessian and keep only the intercept's coupling.
+nothing of the ids, so variants replace the dense block of the coarse Hessian and keep only the intercept's coupling.
 """
 
 import numpy as np

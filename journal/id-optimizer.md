@@ -42,7 +42,8 @@ A partial link had replaced that field's plain columns, so the direction had lef
 
 Longer early steps, `(1 + 2v)^-1/2` for `1 / (1 + √v)`, cost up to two rounds. Heads only above 30 times the penalty took Criteo from 16 rounds to 26.
 A fixed clip of 0.5 took 40 rounds where an id must cancel an offset of 20; doubling it after each short step, 20.
-NESTING_RESULT
+An intercept regression on each nested field changed nothing on this data, and was removed. That was wrong: with 1% broken nesting
+on 20M rows, it takes a cold start from 20 rounds to 14. Three times the Hessian's sample gave 17.
 
 ## Determinantal averaging for the dense block
 
@@ -69,13 +70,15 @@ Tests against SciPy found three healthy inputs that it refused. Equal large colu
 must not count towards the largest margin change. An optimal start was never checked, because no step from it was lower.
 The sentinel also shows why that margin condition matters: the estimated gap was 3e-8 while the objective was 1.8% too high.
 
+On the real rows, 16 rounds certify 9.3e-7, and Newton-CG in SciPy measures 6.2e-8.
+
 Heads stay in float64, because a sparse vector can hold raw counts, whose float32 coefficients leave too large a gradient.
 
 ## The default penalty
 
 A prior on the effects does not depend on the number of rows, so the default is a constant over the effective row count. On the real
 rows (`benchmarks/id_encodings.py`), the held-out loss at 3, 10, 30 and 100 is 0.4873, 0.4769, 0.4760 and 0.4798.
-NEXT_HOUR_RESULT
+On the test generator's next hour it is 0.3697, 0.3641, 0.3639 and 0.3658 at 30,000 rows, and 0.3589, 0.3550, 0.3550 and 0.3565 at 300,000.
 
 ## Speed
 
@@ -86,8 +89,8 @@ One worker with 20M rows, 26 fields with 1% broken nesting and 10M ids, on 2 cor
 
 | | Rounds | Worker, s | Leader, s |
 |---|---|---|---|
-| Cold | 20 | 64 | 15 |
-| Warm | 11 | 34 | 7 |
+| Cold | 14 | 46 | 11 |
+| Warm, without the regressions of nested fields | 11 | 34 | 7 |
 
 A plain round takes 1.7 s, or 3.3 ns of a core for each of a cell's two random accesses; with 1M rows it is about 2. A round with the
 dense Hessian takes 3.2 s. Neither is at the memory's limit, which would read the 5 GB of a round in about 0.3 s.

@@ -52,9 +52,8 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
         gradient[state.layout.heads].astype(np.float64),
         sum_squares(gradient, thread_count),
     )
-    gradient_norm = math.sqrt(squared_gradient) * (1 + 2 * _FLOAT32_ROUNDOFF) + 2 * math.hypot(
-        *(field.error for field in sums.gradients)
-    )
+    sum_error = math.hypot(*(field.error for field in sums.gradients))
+    gradient_norm = math.sqrt(squared_gradient) * (1 + 2 * _FLOAT32_ROUNDOFF) + 2 * sum_error
     tail_part = max(squared_gradient - float(head_gradient @ head_gradient), 0.0) / (2 * id_l2 * objective)
     bound = GapBound(math.inf, gradient_norm * gradient_norm / (2 * id_l2 * objective), tail_part)
     if not len(sums.dense_hessian):
@@ -66,11 +65,14 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
         gap = correction.gap + id_residual * id_residual / (2 * id_l2)
         if gap < ID_GAP_TOLERANCE * objective or (bound.id_part > ID_GAP_TOLERANCE and gap < objective):
             break
-    scoring_error, largest_column = _bound_scoring_error(state, squared_norm)
+    scoring_error, largest_name = _bound_scoring_error(state, squared_norm, store)
     gap += scoring_error + _bound_rounding_loss(state, head_gradient)
     obstacle, names = "", [*state.dense.feature_names, "intercept"]
     if scoring_error > ID_GAP_TOLERANCE * objective / 2:
-        obstacle = f"column {names[largest_column]!r} has terms too large to score in float64; subtract its offset"
+        obstacle = f"column {largest_name!r} has terms too large to score in float64; subtract its offset"
+    elif 4 * sum_error * sum_error > ID_GAP_TOLERANCE * objective * id_l2:
+        name = state.field_names[int(np.argmax([field.error for field in sums.gradients]))]
+        obstacle = f"the values of column {name!r} are too large for id_l2 = {id_l2:.3g}; scale them, or raise id_l2"
     elif correction.gap > ID_GAP_TOLERANCE * objective > bound.id_part * objective:
         obstacle = (
             f"column {names[correction.column]!r} has extreme values, separates the labels or equals a combination "
@@ -120,12 +122,18 @@ def _bound_rounding_loss(state: IdState, head_gradient: np.ndarray) -> float:
     return float(2 * remainders @ np.abs(head_gradient) + margin_variance / 4 + state.id_l2 * remainders @ remainders)
 
 
-def _bound_scoring_error(state: IdState, squared_norm: float) -> tuple[float, int]:
-    """Bound the mean error of a float64 margin, a worker's plus a reader's. Also return the largest term's column."""
+def _bound_scoring_error(state: IdState, squared_norm: float, store: VectorStore) -> tuple[float, str]:
+    """Bound the mean error of a float64 margin, a worker's plus a reader's. Also name the largest term's column."""
     layout, moments, point = state.layout, state.dense.moments, state.history[-1].point
     assert layout and moments
-    dense_terms = np.abs(point.dense) * np.append(np.abs(moments.means) + np.sqrt(moments.variances), 1.0)
-    id_terms = math.sqrt(layout.max_row_length * layout.mean_square_sum * squared_norm)
-    rounding_count = 2 * (len(dense_terms) + layout.max_row_length) + _CELL_ROUNDOFF_COUNT
-    error = rounding_count * _FLOAT64_ROUNDOFF * (float(dense_terms.sum()) + id_terms)
-    return error, int(np.append(dense_terms[:-1], 0.0).argmax())
+    dense_terms = np.abs(point.dense[:-1]) * (np.abs(moments.means) + np.sqrt(moments.variances))
+    head_squares = layout.head_mean_squares.astype(np.float64)
+    head_terms = np.abs(store.get_array(point.ids_digest)[layout.heads]) * np.sqrt(layout.max_row_length * head_squares)
+    # No other id has a larger mean square than a head.
+    tail_squares = min(layout.mean_square_sum, state.id_count * head_squares.min(initial=layout.mean_square_sum))
+    terms = dict(zip(state.dense.feature_names, dense_terms.tolist(), strict=True))
+    terms |= {name: head_terms[layout.find_heads(field)[0]].sum() for field, name in enumerate(state.field_names)}
+    total = abs(point.dense[-1]) + dense_terms.sum() + head_terms.sum()
+    total += math.sqrt(layout.max_row_length * tail_squares * squared_norm)
+    rounding_count = 2 * (len(point.dense) + layout.max_row_length) + _CELL_ROUNDOFF_COUNT
+    return float(rounding_count * _FLOAT64_ROUNDOFF * total), max(terms, key=terms.__getitem__)

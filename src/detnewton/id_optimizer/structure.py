@@ -37,6 +37,10 @@ def detect_structure(
     derived = _limit_entries(_find_derived_columns(sample.get_features(), pairs), field_sizes)
     regressions = [(field, sample.feature_count) for field in list_fields]
     regressions += [(field, feature) for _, field, feature in derived]
+    # With broken nesting, the other coarse columns cannot reproduce the intercept within such a field.
+    regressions += [
+        (field, sample.feature_count) for field in range(len(field_sizes)) if nodes[field].child is not None
+    ]
     return nodes, [Regression(*item) for item in regressions[:_MAX_REGRESSION_COUNT]]
 
 

@@ -167,8 +167,6 @@ class _IdRound:
             self._gap_bound, self._gap_estimate, self._failure = bound.total, bound.total, None
         elif progress.objective <= MIN_OBJECTIVE:
             self._failure = "not converged: the data is separable and the loss tends to 0"
-        elif bound.obstacle and parent.decision.kind is StepKind.BACKTRACK and parent.decision.length == 0:
-            self._failure = "not converged: no step lowers the objective"
         if self._gap_bound is not None or self._failure:
             self._step.take_step(IdDecision(kind=StepKind.NONE, is_accepted=True))
             return
@@ -182,7 +180,9 @@ class _IdRound:
         remaining_part = 2 * bound.id_part if parent.decision.kind is StepKind.COARSE else bound.tail_part
         kind = StepKind.COARSE if remaining_part < _MAX_TAIL_SHARE * ID_GAP_TOLERANCE else StepKind.FULL
         step = self._step.compute_direction(kind, pair_count)
-        slope = max(self._step.compute_slope(step), 0.0)
+        if not (slope := self._step.compute_slope(step)) > 0:  # With pairs, a coarse step may lead uphill.
+            pair_count, step = 0, self._step.compute_direction(kind, 0)
+            slope = max(self._step.compute_slope(step), 0.0)
         # A step spreads the margins, which raises the mean probability of the rare class.
         variance = slope / max(progress.curvature_sum, 1e-300)
         length = 1 / (1 + math.sqrt(variance))
