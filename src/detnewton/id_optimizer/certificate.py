@@ -17,6 +17,8 @@ _FLOAT32_ROUNDOFF, _FLOAT64_ROUNDOFF = 2.0**-24, 2.0**-53
 _SUM_ROUNDING = 1e-13
 """The allowance for a dense float64 sum, relative to the sum of its terms' magnitudes. It includes the 48-bit cells."""
 _CELL_ROUNDOFF_COUNT = 32
+_MAX_CURVATURE_RATIO = 1e16
+"""Of an id's mean square to `id_l2`. Above it, a failure names the id's field."""
 _MAX_MARGIN_CHANGE = 0.5
 _DAMPINGS = 0.0, 1e2, 1e5
 """Of the dense Newton step, in multiples of the Hessian's rounding allowance. Each gives a valid bound."""
@@ -67,11 +69,12 @@ def bound_gap(state: IdState, sums: IdSums, squared_norm: float, store: VectorSt
             break
     scoring_error, largest_name = _bound_scoring_error(state, squared_norm, store)
     gap += scoring_error + _bound_rounding_loss(state, head_gradient)
-    obstacle, names = "", [*state.dense.feature_names, "intercept"]
+    obstacle, names, squares = "", [*state.dense.feature_names, "intercept"], state.layout.head_mean_squares
     if scoring_error > ID_GAP_TOLERANCE * objective / 2:
         obstacle = f"column {largest_name!r} has terms too large to score in float64; subtract its offset"
-    elif 4 * sum_error * sum_error > ID_GAP_TOLERANCE * objective * id_l2:
-        name = state.field_names[int(np.argmax([field.error for field in sums.gradients]))]
+    elif bound.id_part > ID_GAP_TOLERANCE and squares.max(initial=0.0) > max(1.0, _MAX_CURVATURE_RATIO * id_l2):
+        index = state.layout.heads[squares.argmax()]
+        name = state.field_names[np.searchsorted(np.cumsum(state.layout.field_sizes), index, "right")]
         obstacle = f"the values of column {name!r} are too large for id_l2 = {id_l2:.3g}; scale them, or raise id_l2"
     elif correction.gap > ID_GAP_TOLERANCE * objective > bound.id_part * objective:
         obstacle = (
