@@ -64,6 +64,8 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     call_operation("get_coefficients", 404, digest="0" * 64)
     call_operation("prune_coefficients", body={"before": version})
     call_operation("forget_workers", body={"site": "default"})
+    call_operation("suspend_site", 409, body={"site": "default"})
+    call_operation("resume_site", 409, body={"site": "default"})
     call_operation("set_schedule", body={"interval_seconds": 1800})
     call_operation("create_retrain", body={"snapshot": "hour-1", "model": "other"})
     revision = json.loads(send_request(f"{cluster.urls[0]}/readyz", None)[2])["revision"]

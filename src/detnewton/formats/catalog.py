@@ -28,6 +28,24 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
         """Whether the manifest has only one fingerprint for a whole shard."""
         return any(shard.fingerprint and not shard.file_fingerprints for shard in self.shards)
 
+    @property
+    def key(self) -> str:
+        """Unlike `digest`, it also differs for files with other change times."""
+        return "".join([self.digest, *self.change_digests.values()])
+
+    @cached_property
+    def is_listed(self) -> bool:
+        """Whether the leader has listed the files of every shard."""
+        return all(shard.files for shard in self.shards)
+
+    @cached_property
+    def has_exact_sizes(self) -> bool:
+        return not any(shard.is_upper_bound for shard in self.shards)
+
+    @cached_property
+    def shards_by_name(self) -> dict[str, ShardExpectation]:
+        return {shard.shard: shard for shard in self.shards}
+
     @cached_property
     def has_sampled_fingerprints(self) -> bool:
         fingerprints = (item for shard in self.shards for item in (shard.file_fingerprints or {}).values())
@@ -53,3 +71,5 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The newest snapshot's other columns, as `fold_column_name` names them. None if `feature_names` is."""
     row_group_byte_count: int = 0
     """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
+    site_readers: dict[str, tuple[str, ...]] = {}
+    """`snapshots.site_readers`"""

@@ -64,7 +64,8 @@ from detnewton.verdicts.served_model import ServedModel, build_served_model
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 6e-5
 _CHECK_SECONDS_PER_SPLIT = 1e-5
-"""The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
+"""The intervals between scheduling steps, and between assessments of a request, grow with their cost.
+In a large pool, there are two steps for each report of a worker."""
 _REPORTS_PER_SECOND = 4000
 _RENEWAL_SECONDS = 10.0
 
@@ -131,7 +132,7 @@ class RetrainMachine:
             snapshot_ages=start.spec.snapshot_ages,
             number=planner.start_retrain(),
             attempt=start.attempt,
-            change_digests=[c.change_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
+            change_digests=[c.change_digests if c.is_listed else {} for c in catalogs],
             needs_feature_names=start.window.feature_names is None,
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,
@@ -170,7 +171,8 @@ class RetrainMachine:
         members = self.members
         if not self._instructions:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
-                self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
+                step_seconds = _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
+                self._step_time = now + max(step_seconds, len(members.workers) / _REPORTS_PER_SECOND / 2)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
                 if not members.has_started:
                     self._resumed = self._resume_table()
@@ -338,7 +340,9 @@ class RetrainMachine:
         if old_table and not all(map(keeps_authorities, table.tables, old_table.tables)):
             self._parent = self._round = None  # The features, the encoding and the gate's sums may be a stale copy's.
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
-        scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest)
+        scheduler = Scheduler(
+            table, workers, clock, self._copies.compute_expected_digest, self._start.window.site_readers
+        )
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
         members.profiles = members.pilot = self._assessment = None

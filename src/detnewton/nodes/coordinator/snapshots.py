@@ -59,8 +59,8 @@ class FileListing:
     """The encoded path, size and version of each file."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
-    end_time_ns: int = 0
-    """The latest one."""
+    suspended_shards: frozenset[str] | None = None
+    """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
 
 
 @dataclass(frozen=True)
@@ -83,8 +83,11 @@ def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
     return digest.hexdigest()[:32]
 
 
-def create_location(config: SnapshotSettings, markers: frozenset[str] = frozenset()) -> DataLocation:
-    return DataLocation(config.root, config.site_roots, config.site_partition, markers)
+def create_location(
+    config: SnapshotSettings, markers: frozenset[str] = frozenset(), suspended_sites: tuple[str, ...] = ()
+) -> DataLocation:
+    site_roots = {site: root for site, root in config.site_roots.items() if site not in suspended_sites}
+    return DataLocation(config.root, site_roots, config.site_partition, markers, suspended_sites)
 
 
 class SnapshotInspector:
@@ -99,13 +102,16 @@ class SnapshotInspector:
         cached_names: Iterable[str],
         other_markers: frozenset[str] = frozenset(),
         pattern: str = "",
+        suspended_sites: tuple[str, ...] = (),
     ) -> None:
         """A snapshot must have the file `marker`, unless that is empty.
 
         A `known` snapshot is not built again if it is unchanged. Those in `cached_names` are not listed either.
         """
-        self.location = create_location(config, (other_markers | {marker}) - {""})
-        self._config = config
+        self.location = create_location(config, (other_markers | {marker}) - {""}, suspended_sites)
+        self._config = replace(
+            config, shards=tuple(name for name in config.shards if not self.location.is_suspended(f"{name}/"))
+        )
         self._settings = settings
         self._marker = marker
         self._listings = {name: known[name].files for name in cached_names}
@@ -146,9 +152,7 @@ class SnapshotInspector:
             if not (is_denied or (isinstance(error.__cause__, FileNotFoundError) and not has_directory)):
                 raise
             files = FileListing()
-        manifest_digest = compute_snapshots_digest(
-            [encode_array(sent_manifest), *(file.content for file in manifest_files.values())]
-        )
+        manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
             return known
@@ -160,7 +164,9 @@ class SnapshotInspector:
             entries = self._select_complete_files(
                 name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
             )
-        shards = self._build_expectations(entries, manifest, not sent_manifest)
+        shards = self._build_expectations(
+            entries, manifest, not sent_manifest, files.suspended_shards if is_marked else None
+        )
         if config.trust_listing:
             _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
@@ -182,6 +188,19 @@ class SnapshotInspector:
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
 
+    def has_same_metadata(self, snapshot: Snapshot) -> bool:
+        """Return whether its marker and its stored manifests are unchanged."""
+        name = snapshot.catalog.snapshot
+        if self.has_marker(name) != snapshot.is_marked:
+            return False
+        return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
+
+    def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
+        """Use `entries`, which an earlier leader has listed, instead of listing the snapshot `name`."""
+        is_local = all(entry.change_time_ns for entry in entries)
+        fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
+        self._listings[name] = FileListing(entries, encode_array(fields))
+
     def _omit_other_weights(
         self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
     ) -> list[ShardExpectation]:
@@ -193,14 +212,17 @@ class SnapshotInspector:
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
+            suspended_shards = None
+            if sites := self.location.suspended_sites:
+                suspended_shards = frozenset(entry.shard for entry in files if entry.site in sites)
+                files = {entry: file for entry, file in files.items() if entry.site not in sites}
             is_local = all(file.is_local for file in files.values())
             identities = encode_array(
                 (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
                 for entry, file in files.items()
             )
-            times_ns = [file.modification_time_ns or 0 for file in files.values()]
-            start_time_ns, end_time_ns = min(times_ns, default=math.inf), max(times_ns, default=0)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns, end_time_ns)
+            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
@@ -300,8 +322,30 @@ class SnapshotInspector:
         prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
         return {prefix + path: fingerprint for path, fingerprint in entry.get_fingerprints().items()}
 
+    def _omit_suspended_files(
+        self, shard: ShardExpectation, suspended_shards: frozenset[str] | None
+    ) -> ShardExpectation | None:
+        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound.
+
+        `suspended_shards` are those of a listing that is known to be complete.
+        """
+        location, directory = self.location, f"{shard.shard}/"
+        if location.site_roots or location.find_site_directory(directory):
+            return None if location.is_suspended(directory) else shard
+        stated = shard.file_fingerprints or {}
+        remaining = {path: fingerprint for path, fingerprint in stated.items() if not location.is_suspended(path)}
+        if stated and len(remaining) in (0, len(stated)):
+            return shard if remaining else None
+        if not stated and suspended_shards is not None and bool(shard.files) != (shard.shard in suspended_shards):
+            return shard if shard.files else None
+        return replace(shard, is_upper_bound=True, fingerprint="", file_fingerprints=remaining or None)
+
     def _build_expectations(
-        self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
+        self,
+        files: Sequence[FileEntry],
+        manifest: Sequence[ManifestEntry],
+        adds_configured: bool = False,
+        suspended_shards: frozenset[str] | None = None,
     ) -> list[ShardExpectation]:
         """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
         config, weight = self._config, self._settings.weight
@@ -321,6 +365,12 @@ class SnapshotInspector:
             for entry in manifest
             if entry.shard in shard_files or not self._is_marker_entry(entry)
         }
+        if self.location.suspended_sites:
+            shards = {
+                name: rest
+                for name, shard in shards.items()
+                if (rest := self._omit_suspended_files(shard, suspended_shards))
+            }
         shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
         for shard, entries in shard_files.items():
             if shard not in shards:
@@ -333,6 +383,10 @@ class SnapshotInspector:
             )
         shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
         return [shards[shard] for shard in sorted(shards)]
+
+
+def _compute_manifest_digest(sent_manifest: Sequence[ManifestEntry], files: Mapping[str, ManifestFile]) -> str:
+    return compute_snapshots_digest([encode_array(sent_manifest), *(file.content for file in files.values())])
 
 
 def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings | None) -> list[ManifestEntry]:

@@ -58,9 +58,11 @@ def list_window(
     cached_snapshots: Mapping[str, Snapshot] = {},
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
+    has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
+    Nor is a cached one that `has_same_files`, unless its marker or its manifest has changed.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
     window_size = spec.settings.window
@@ -69,12 +71,26 @@ def list_window(
     cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
     inspector = SnapshotInspector(
-        config, spec.settings.get_data_settings(), marker, cached_snapshots, cached_names, other_markers, pattern
+        config,
+        spec.settings.get_data_settings(),
+        marker,
+        cached_snapshots,
+        cached_names,
+        other_markers,
+        pattern,
+        spec.suspended_sites,
     )
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
+
+    def is_unchanged(name: str) -> bool:
+        cached = cached_snapshots.get(name)
+        return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
+
     if config.trust_listing:
         newest = inspector.list_snapshot(spec.snapshot)
+    elif not spec.manifest and is_unchanged(spec.snapshot):
+        newest = cached_snapshots[spec.snapshot]
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     # The absence of a marker means nothing if the writer does not write any.
@@ -85,7 +101,7 @@ def list_window(
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            if name in cached_names:
+            if name in cached_names or is_unchanged(name):
                 snapshot = cached_snapshots[name]
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
@@ -177,7 +193,8 @@ class CatalogCache:
             name: snapshot
             for other_marker, listing in self._listings.values()
             if (other_marker or SUCCESS_MARKER) == (marker or SUCCESS_MARKER)
-            and listing.spec.settings.weight == spec.settings.weight
+            and (listing.spec.settings.weight, listing.spec.suspended_sites)
+            == (spec.settings.weight, spec.suspended_sites)
             for name, snapshot in listing.reusable_snapshots.items()
             if snapshot.is_marked or not marker
         }
