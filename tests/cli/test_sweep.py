@@ -126,8 +126,22 @@ def test_sweep_without_a_converged_candidate_exits_1(tmp_path):
 
 
 def test_consecutive_penalties_are_adjacent():
-    assert order_grid([1, 3, 2, 3], [0, 5]) == [(3, 5), (2, 5), (1, 5), (1, 0), (2, 0), (3, 0)]
-    assert order_grid([1, 3, 2], [0, 5], build_model(l2=1.5)) == [(1, 0), (2, 0), (3, 0), (3, 5), (2, 5), (1, 5)]
+    assert order_grid([1, 3, 2, 3], [0, 5]) == [
+        (3, 5, None),
+        (2, 5, None),
+        (1, 5, None),
+        (1, 0, None),
+        (2, 0, None),
+        (3, 0, None),
+    ]
+    assert order_grid([1, 3, 2], [0, 5], build_model(l2=1.5)) == [
+        (1, 0, None),
+        (2, 0, None),
+        (3, 0, None),
+        (3, 5, None),
+        (2, 5, None),
+        (1, 5, None),
+    ]
 
 
 @pytest.mark.parametrize(
