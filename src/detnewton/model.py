@@ -92,6 +92,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """By vector column, in lower case: its length in training. Unset if there is none, and before release 0.4.0."""
     decimal_comma_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     """Those, in lower case, whose text had a decimal comma in training. Scoring assumes no decimal point in them."""
+    suspended_sites: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """An operator had suspended them, so neither the objective nor `coverage` counts their rows. Unset if none."""
     other_shares: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
     """By categorical column that has any: the share of the training rows, by weight, that were folded into `other`."""
     ids: IdCoefficients | msgspec.UnsetType = msgspec.UNSET

@@ -6,7 +6,7 @@ See journal/scheduler.md and journal/elastic-pool.md.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from statistics import median_low
 
 import numpy as np
@@ -48,12 +48,13 @@ class Scheduler:
         workers: dict[str, Worker],
         clock: RequestClock,
         compute_expected_digest: Callable[[Worker, int, Split], int],
+        site_readers: Mapping[str, tuple[str, ...]] = {},
     ) -> None:
         """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
         self._compute_expected_digest = compute_expected_digest
         self.table = table
         self.workers = workers
-        self.readers = Readers(table, workers)
+        self.readers = Readers(table, workers, site_readers)
         self.clock = clock
         self.is_uncovered = np.zeros(len(table), bool)
         """By split: it is included, and in no accepted part of the open request."""
@@ -213,18 +214,18 @@ class Scheduler:
                 self._end_handover(index)
         return has_advanced
 
-    def is_allocated(self, worker: Worker, splits: list[int], is_backup: bool) -> bool:
+    def is_allocated(self, worker: Worker, splits: np.ndarray, is_backup: bool) -> bool:
         """Return whether a part may cover `splits`. The primary parts that pass are disjoint."""
         if is_backup:
             return len(splits) == 1 and all(i in worker.attempted_backups and self._is_included[i] for i in splits)
-        if not splits or min(splits) < 0 or max(splits) >= len(self.table):
+        if not len(splits) or splits.min() < 0 or splits.max() >= len(self.table):
             return False
-        return set(self._primaries[indices := np.array(splits)]) == {worker} and not self.is_answered[indices].any()
+        return self._primaries[splits].tolist().count(worker) == len(splits) and not self.is_answered[splits].any()
 
-    def add_part(self, worker: Worker, splits: list[int], is_backup: bool, is_kept: bool, now: float) -> None:
+    def add_part(self, worker: Worker, indices: np.ndarray, is_backup: bool, is_kept: bool, now: float) -> None:
         self.clock.record_response(worker, now)
         worker.record_advance(now)
-        self.is_uncovered[indices := np.array(splits)] = False
+        self.is_uncovered[indices], splits = False, indices.data
         if not is_backup:
             self.is_answered[indices] = True
         elif is_kept:
@@ -237,7 +238,8 @@ class Scheduler:
             self.readers.clear_failures(index)
             self._first_failure_times.pop(index, None)
             self._blocked_backups.pop(index, None)
-        worker.has_open_primaries = any(map(self.is_uncovered.item, worker.primaries))
+        has_others = is_backup or len(splits) < len(worker.primaries)
+        worker.has_open_primaries = has_others and any(map(self.is_uncovered.item, worker.primaries))
         if not (is_backup or worker.has_open_primaries):
             worker.answer_time = now
 
@@ -312,8 +314,9 @@ class Scheduler:
             for (index, attempt), key, is_new in zip(attempts.items(), keys, lacks_summary, strict=True)
         ]
         ages = table.split_ages[indices].tolist()
+        has_copies = [holding.files is not None for holding in worker.holdings]
         digests = [
-            self._compute_expected_digest(worker, age, table.get_split(index))
+            self._compute_expected_digest(worker, age, table.get_split(index)) if has_copies[age] else 0
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))

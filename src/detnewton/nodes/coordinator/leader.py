@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from operator import attrgetter
@@ -20,7 +21,9 @@ from detnewton.control.errors import LowerCoverageError
 from detnewton.control.planning import Observations, list_partial_retrains
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
+from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.return_watch import wait_for_return
@@ -36,6 +39,7 @@ from detnewton.nodes.transport.runtime import defer_full_collections
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.messages import (
+    ListingReport,
     Rejection,
     RejectionReason,
     Submission,
@@ -103,6 +107,7 @@ class Leader:
         self._runner: RetrainRunner | None = None
         self._driver: MachineDriver | None = None
         self._planner = Planner()
+        self._delegator = ListingDelegator(self.hub)
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
 
@@ -127,7 +132,9 @@ class Leader:
         if self.expected_workers:
             for worker in list_senders(message):
                 self.expected_workers.record_response(worker)
-        if self._driver:
+        if isinstance(message, ListingReport):
+            self._delegator.add_report(message)
+        elif self._driver:
             self._driver.add_event(lambda members, now: members.handle_message(message, now))
         elif isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
@@ -136,15 +143,20 @@ class Leader:
             self._metrics.record_rejection(rejection.reason)
         return rejections
 
+    @property
+    def peer_count(self) -> int:
+        return len(self._consensus.peer_urls)
+
     def get_commit_problem(self) -> str:
         """Return why this replica resigned or delayed a round, if that was recent and it has saved none since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
-    def count_reachable_workers(self) -> int:
-        """A shard's workers count as one, since a standby adds no data, unless each site has its own files."""
+    def list_reachable_workers(self) -> frozenset[int]:
+        """Return a hash for each. A shard's workers share one, unless each site has its own files."""
         has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
         identities = (worker.identity for worker in self.hub.get_workers())
-        return len({(item.site if has_site_files else "", item.shard) if item.shard else item for item in identities})
+        keys = ((item.site if has_site_files else "", item.shard) if item.shard else item for item in identities)
+        return frozenset(zlib.crc32(encode_value(key)) for key in keys)
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""
@@ -183,7 +195,7 @@ class Leader:
         self._early_departures = []
         try:
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self._delegator)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:

@@ -8,7 +8,14 @@ import msgspec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.optimizer.task import RoundTask, count_hessian_values
-from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import (
+    Acknowledgement,
+    Assignment,
+    ListingRequest,
+    Rejection,
+    RoundRequest,
+    WorkerMessage,
+)
 from detnewton.scheduler.messages import Allocation
 
 LAST_RESORT_PARAMETER = "last_resort"
@@ -100,6 +107,10 @@ class PathStalled(msgspec.Struct, frozen=True, tag=True):
     """Empty if it is addressed to a relay."""
 
 
+class UpstreamStalled(msgspec.Struct, frozen=True, tag=True):
+    """From a relay to its workers: all of its connections to the leader have stalled."""
+
+
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
     """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
 
@@ -160,8 +171,10 @@ DownstreamMessage = (
     | Preload
     | Rejection
     | Acknowledgement
+    | ListingRequest
     | WorkerReplaced
     | EpochStarted
+    | UpstreamStalled
     | PathMessage
 )
 
