@@ -121,7 +121,7 @@ def fit_vowpal_wabbit(directory, shape, l2, pass_count):
         f"--bfgs --mem 10 --passes {pass_count:.0f} --termination 1e-9 --l2 {l2 * shape[0]} --no_bias_regularization"
     )
     options += f" -d rows.txt -c -b {shape[1].bit_length()}"
-    options += " --holdout_off --loss_function logistic --readable_model model.txt --quiet"
+    options += " --predict_only_model --holdout_off --loss_function logistic --readable_model model.txt --quiet"
     subprocess.run([sys.executable, "-m", "vowpalwabbit", *options.split()], cwd=directory, check=True)
     weights = np.zeros(2 ** shape[1].bit_length())
     for index, value in re.findall(r"^(\d+):(\S+)", (directory / "model.txt").read_text(), re.MULTILINE):
