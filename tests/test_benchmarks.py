@@ -38,7 +38,10 @@ ARGUMENTS = {
     "history_commit": "--record-mib 0.1 --commits 2",
     "history_month": "--hours 2",
     "id_cluster": "--ids 20000 --hours 1",
+    "id_encodings": "--rows 2000",
+    "id_peers": "--peer-python {python} --peers scipy --rows 4000 --repeats 1",
     "id_relay": "--ids 1000 --workers 2",
+    "id_scoring": "{directory} --ids 26000 --calls 2",
     "leader_failover": "--trials 1 --faults kill --etcd-roles follower",
     "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
     "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
@@ -66,7 +69,7 @@ ARGUMENTS = {
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",
 }
 """By module. Text after a colon distinguishes further runs."""
-CHILD_PROGRAMS = {"peer_fits": "peers", "elastic_net_fits": "elastic_net"}
+CHILD_PROGRAMS = {"id_peer_fits": "id_peers", "peer_fits": "peers", "elastic_net_fits": "elastic_net"}
 """With the benchmark that starts each."""
 DEPLOYMENT_PROGRAMS = ["faults", "gradients", "machine", "nodes", "prepare", "report", "retrains", "versions"]
 SPARK_PROGRAMS = ["spark_job", "spark_output"]
