@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from detnewton.data.synthetic.rows import generate_shard
 from detnewton.formats.codec import decode_value, encode_value
@@ -66,9 +68,9 @@ class Result:
 class Driver:
     """Runs consecutive hours, with one worker and one split for each shard."""
 
-    def __init__(self, *, thread_count=1, should_verify=True, memory_share=None, seed=0):
+    def __init__(self, *, thread_count=1, should_verify=True, memory_share=None, seed=0, snapshot_query=UNSET):
         """With `memory_share`, each worker holds only that share of its rows, and summarizes all of them."""
-        self._memory_share, self._seed = memory_share, seed
+        self._memory_share, self._seed, self._snapshot_query = memory_share, seed, snapshot_query
         limit_blas_threads()
         self.published = None
         self._state = self._reference = None
@@ -90,6 +92,7 @@ class Driver:
             published_model=self.published,
             previous=self._state,
         )
+        state = replace(state, snapshot_query=self._snapshot_query)
         reference, result = self._reference if state.reference_digest else None, Result()
         if self._memory_share:
             self._workers = SummarizingWorkers(splits, self._thread_count, shards, self._memory_share, self._seed)

@@ -7,8 +7,10 @@ from scipy.special import expit
 
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.split_rows import SegmentColumn, build_split_rows
+from detnewton.optimizer.loss_sums import LossField, combine_losses
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.segment_sums import sum_named_segments
+from detnewton.optimizer.snapshot_sums import SnapshotQuery
 from detnewton.optimizer.summaries import sampling_error
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import SummarizedRows
@@ -101,6 +103,41 @@ def test_small_sample_needs_no_more_reads_than_streaming(layout):
         result, streamed = driver.run_retrain(shards), streaming_driver.run_retrain(shards)
         assert 1 < result.read_count <= len(streamed.rounds) + bool(streamed.renewal)
         assert_optimal(result, shards)
+
+
+def run_gated_retrain(features, labels, shard_count, memory_share, score_ages=(0,)):
+    """Return the result, and the gate's loss sums of its last round."""
+    driver = Driver(memory_share=memory_share, snapshot_query=SnapshotQuery(1, list(score_ages), []))
+    result = driver.run_retrain(split_rows(features, labels, shard_count))
+    responses = result.rounds[-1].inputs.responses
+    return result, combine_losses([item.contribution.snapshot_sums.losses for item in responses])
+
+
+def test_gate_scores_every_click_if_clicks_are_rare():
+    features, labels = generate_rows(1_000_000, 1, intercept=-7)
+    result, sums = run_gated_retrain(features, labels, 4, 0.4)
+    margins = features @ result.model.coefficients + result.model.intercept
+    assert (result.read_count, result.model.convergence_check) == (1, "sampled")
+    assert sums.snapshots[0][LossField.CLICK_WEIGHT] == labels.sum()
+    expected_loss = np.logaddexp(0, margins * (1 - 2.0 * labels)).sum()
+    assert sums.snapshots[0][LossField.LOSS] == pytest.approx(expected_loss, rel=0.003)
+
+
+def test_files_are_read_if_the_gate_lacks_rows(monkeypatch):
+    monkeypatch.setattr("detnewton.optimizer.summaries.gate_noise._SUFFICIENT_ROW_COUNT", 200_000)
+    rows = generate_rows(700_000, 1, intercept=-1)
+    judged, unjudged = (run_gated_retrain(*rows, 4, 0.4, ages)[0] for ages in ([0], []))
+    assert (unjudged.read_count, unjudged.model.convergence_check) == (1, "sampled")
+    assert (judged.read_count, judged.model.convergence_check) == (2, "exact")
+    assert "release gate" in judged.rounds[-1].state.plan.reason
+
+
+def test_gate_counts_the_copies_of_a_row_that_the_sample_lacks():
+    features, labels = (np.tile(values.T, 7000).T for values in generate_rows(100, 1, intercept=-1))
+    result, sums = run_gated_retrain(features, labels, 4, 0.4)
+    distinct_count = sums.snapshots[0][LossField.CLICK_WEIGHT] - sums.duplicate_click_weight
+    assert result.model.convergence_check == "sampled"
+    assert distinct_count == pytest.approx(4 * labels[:100].sum()), "each of the 4 summaries has every distinct click"
 
 
 def test_standard_errors_come_from_every_row():

@@ -55,7 +55,8 @@ def build_certificate(
         lost_weight, leverage = lost_weight / ratio, leverage / ratio
         if responses.task.row_source is RowSource.CHECK_SAMPLES:
             weight_sum = math.fsum(responses.weights)
-            error = bound_sampling_error(curvatures[:, len(CurvatureField) :], weight_sum, 1 / ratio)
+            fields = curvatures[:, len(CurvatureField) : len(CurvatureField) + len(SamplingField)]
+            error = bound_sampling_error(fields, weight_sum, 1 / ratio)
             floor_weight = weight_sum * error.lower_floor(max(0.0, floor_weight - lost_weight) / weight_sum)
             lost_weight, leverage = 0.0, max(leverage, error.leverage)
             rounding = replace(rounding, decrement=float(np.square(math.sqrt(rounding.decrement) + error.slope)))

@@ -119,11 +119,13 @@ def sum_losses(
         _sum_divergences(training_margins, totals, candidate_count),
         None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
-        _sum_duplicate_clicks(training_margins, labels > 0, totals),
+        _sum_duplicate_clicks(training_margins, labels > 0, totals, sample.multiplicities * counts),
     )
 
 
-def _sum_duplicate_clicks(margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray) -> float:
+def _sum_duplicate_clicks(
+    margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray, multiplicities: np.ndarray
+) -> float:
     """Equal rows have equal margins. Unlike independent rows of one category, copies also have equal labels.
 
     The probability of that is the last model's: a candidate may have memorized the copies, unlike the one in service.
@@ -134,7 +136,8 @@ def _sum_duplicate_clicks(margins: np.ndarray, is_click: np.ndarray, weights: np
     if not is_copied.any():
         return 0.0
     is_copied &= ~np.isin(values, margins[0, ~is_click])
-    return float(weights[is_click] @ (is_copied * (1 - 1 / counts))[indices])
+    copy_counts = np.bincount(indices, multiplicities[is_click])
+    return float(weights[is_click] @ (is_copied * (1 - 1 / copy_counts))[indices])
 
 
 def _sum_predictions(margins: np.ndarray, weights: np.ndarray) -> tuple[float, float]:

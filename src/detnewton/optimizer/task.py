@@ -65,6 +65,15 @@ class CurvatureField(enum.IntEnum):
     """The mean of curvature times leverage that the rows beyond LEVERAGE hold."""
 
 
+class ClassField(enum.IntEnum):
+    """They follow the `SamplingField` values: for each of `RoundTask.score_ages`, of the non-clicks and the clicks."""
+
+    WEIGHT = 0
+    SQUARED_WEIGHT = 1
+    SAMPLING_VARIANCE = 2
+    """An upper bound on that of the fit samples' weight."""
+
+
 class SamplingField(enum.IntEnum):
     """They follow the `CurvatureField` values in a check. Each holds along any step of length 1 in the reference."""
 
@@ -180,6 +189,10 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     def points(self) -> list[np.ndarray]:
         return self.candidates if self.base is None else [*self.candidates, self.base]
 
+    @property
+    def score_ages(self) -> list[int]:
+        return self.snapshot_query.score_ages if self.snapshot_query else []
+
     def needs_curvature(self, is_supplement: bool) -> bool:
         """A pooled round must be able to give the Hessian of all rows, whichever parts cover them."""
         return self.kind is RoundKind.POOLED or not is_supplement
@@ -220,7 +233,8 @@ class ContributionLayout:
         scored_count = len(task.candidates) + (task.current_point is not None)
         has_steps = task.kind is RoundKind.DETERMINANTAL and not is_supplement
         curvature_count = len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement))
-        curvature_count += len(SamplingField) * (task.row_source is RowSource.CHECK_SAMPLES)
+        if task.row_source is RowSource.CHECK_SAMPLES:
+            curvature_count += len(SamplingField) + 2 * len(ClassField) * len(task.score_ages)
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),

@@ -40,7 +40,8 @@ from detnewton.optimizer.step import (
     compute_total_change,
 )
 from detnewton.optimizer.summaries import phase
-from detnewton.optimizer.task import RowSource, Term
+from detnewton.optimizer.summaries.gate_noise import has_enough_rows
+from detnewton.optimizer.task import CurvatureField, RowSource, SamplingField, Term
 from detnewton.optimizer.tempering import choose_exponents
 
 _PAIR_COUNT = 4
@@ -167,10 +168,14 @@ class _RoundUpdate:
         """Only the verdict leaves this round, so that later points do not depend on the check samples either."""
         (point,) = self._state.points
         gap_bound = convergence.bound_sampled_gap(self._model, point, self._responses) + self._bound_worst_case(point)
+        reason = f"the check samples bound the gap only by {gap_bound:.2g}"
         if gap_bound <= GAP_TOLERANCE:
-            self._update_state(accepted=point)
-            return self._finish_at(point, gap_bound)
-        self._state = phase.plan_read(self._state, f"the check samples bound the gap only by {gap_bound:.2g}")
+            class_fields = self._responses.stack_curvatures()[:, len(CurvatureField) + len(SamplingField) :]
+            if has_enough_rows(class_fields.sum(axis=0)):
+                self._update_state(accepted=point)
+                return self._finish_at(point, gap_bound)
+            reason = "the samples have too few rows of one label for the release gate"
+        self._state = phase.plan_read(self._state, reason)
         return self._stay_at(point)
 
     def _accept_points(self, points: list[Point]) -> Update | None:

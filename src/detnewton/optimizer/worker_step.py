@@ -29,6 +29,7 @@ from detnewton.optimizer.quantization import RowReservoir, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
+from detnewton.optimizer.summaries.gate_noise import ClassSums
 from detnewton.optimizer.summaries.rows import SummarizedRows
 from detnewton.optimizer.summaries.sampling_error import SamplingErrorSum
 from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, RowSource, Term, encode_moments
@@ -60,6 +61,7 @@ class _Accumulators(NamedTuple):
     reservoir: RowReservoir
     hessian_sum: LocalHessianSum | None
     error_sum: SamplingErrorSum | None
+    class_sums: ClassSums
 
 
 class _SliceResult(NamedTuple):
@@ -117,7 +119,8 @@ class WorkerStep:
                 error_sum = SamplingErrorSum(model, hessian_sum.builder, task.candidates[0]) if is_check else None
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
         snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count, task.score_center)
-        accumulators = _Accumulators(snapshots, RowReservoir(), hessian_sum, error_sum)
+        class_sums = ClassSums(task.score_ages if is_check else [])
+        accumulators = _Accumulators(snapshots, RowReservoir(), hessian_sum, error_sum, class_sums)
         terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, accumulators)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
@@ -136,7 +139,7 @@ class WorkerStep:
             source_id,
             terms.ravel(),
             encode_moments(moments) if moments else np.zeros(0),
-            np.append(curvature, error_sum.compute_fields()) if error_sum else curvature,
+            np.hstack([curvature, error_sum.compute_fields(), class_sums.get_fields()]) if error_sum else curvature,
             steps,
             compute_scores(task, validation),
             is_supplement,
@@ -167,7 +170,7 @@ class WorkerStep:
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
-        snapshots, reservoir, hessian_sum, _ = accumulators
+        snapshots, reservoir, hessian_sum, *_ = accumulators
 
         def list_jobs(item: WeightedRows) -> list[_SliceJob]:
             index, rows = item.index, item.rows
@@ -241,9 +244,11 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
 
 
 def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulators: _Accumulators) -> _SliceResult:
-    (item, position, owed_indices), (snapshots, reservoir, hessian_sum, error_sum) = job, accumulators
+    (item, position, owed_indices), (snapshots, reservoir, hessian_sum, error_sum, class_sums) = job, accumulators
     rows, decay, seed = item.rows, item.decay, (item.index, position)
     part = scored_part = rows.slices[position]
+    if position == 0:
+        class_sums.add_rows(item.age, rows)
     if error_sum and isinstance(rows, SummarizedRows):
         part = rows.check_slice
         error_sum.add_summary(rows, part.evaluate_points(task.candidates)[0].margins, decay)

@@ -13,13 +13,14 @@ from detnewton.numerics.whitening import MAX_LEVERAGE
 from detnewton.optimizer.snapshot_sums import sample_columns
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.sample import SampleSlice, expand_held_out_weights, sum_uncertain_hessian
+from detnewton.optimizer.task import ClassField
 
 MAX_SHARE = 0.5
 """Of a chunk's rows, in both samples together."""
 _CURVATURE_FLOOR = 0.25
 """Over the mean curvature. It is added to each row's, which can grow by any factor when the point moves."""
-_UNIFORM_SHARE = 1 / 8
-"""Of a sample, drawn regardless of leverage. It limits the weights in the release gate's statistics."""
+_CLASS_SHARE = 1 / 8
+"""Of a sample, drawn from each label regardless of leverage. The release gate's evidence is the rarer one's rows."""
 _BUCKETS_PER_OCTAVE = 2
 _ROW_OVERHEAD_BYTES = 41
 """A sampled row's label, weight, offset and rate, and its margins at the anchor and at four more points."""
@@ -69,8 +70,12 @@ class SummarizedRows(SplitRows):
         scores = (
             weights / weights.max(initial=0.0) * (curvatures + _CURVATURE_FLOOR * anchor.mean_curvature) * leverages
         )
-        rates = share / 2 * (np.concatenate(list(map(expand_held_out_weights, blocks))) > 0)
-        rates[is_trained] = _choose_rates(scores, share / 2)
+        labels = np.concatenate([block.labels for block in blocks])
+        is_held_out = np.concatenate(list(map(expand_held_out_weights, blocks))) > 0
+        rates = np.zeros(len(labels))
+        rates[is_held_out] = _choose_rates(np.ones(is_held_out.sum()), labels[is_held_out], share / 2)
+        rates[is_trained] = _choose_rates(scores, labels[is_trained], share / 2)
+        self.class_sums = sum_classes(rows, np.where(is_trained, rates, np.inf))
         self._envelope = _build_envelope(weights, curvatures, leverages, rates[is_trained] / share)
         bounds = np.cumsum([len(block.weights) for block in blocks])
         self._draw_samples([rows.slices] * 2, [np.split(rates.astype(np.float32), bounds[:-1])] * 2, generator)
@@ -78,7 +83,8 @@ class SummarizedRows(SplitRows):
     def thin_samples(self, share: float, generator: np.random.Generator) -> "SummarizedRows":
         """Return a summary at the same anchor whose rates are lower in proportion to `share`."""
         thinned, parts = copy.copy(self), [self.slices[0], self.check_slice]
-        thinned.share = share
+        thinned.share, thinned.class_sums = share, self.class_sums.copy()
+        thinned.class_sums[ClassField.SAMPLING_VARIANCE] *= self.share / share
         rates = [[np.asarray(part.block.sampling_rates) * np.float32(share / self.share)] for part in parts]
         thinned._draw_samples([[part] for part in parts], rates, generator)
         return thinned
@@ -120,13 +126,22 @@ class SummarizedRows(SplitRows):
             self.byte_count += 16 * dimension**2
 
 
-def _choose_rates(scores: np.ndarray, share: float) -> np.ndarray:
+def sum_classes(rows: SplitRows, rates: np.ndarray | float) -> np.ndarray:
+    """Return the `ClassField` values of each label, for a sample with the `rates` of the padded rows."""
+    labels = np.concatenate([part.block.labels for part in rows.slices])
+    weights = np.concatenate([part.block.weights for part in rows.slices])
+    return np.array([np.bincount(labels, values, 2) for values in (weights, weights**2, weights**2 / rates)])
+
+
+def _choose_rates(scores: np.ndarray, labels: np.ndarray, share: float) -> np.ndarray:
     """Return rates that rise in proportion to `scores`, and whose minima with 1 have a mean of at most `share`."""
-    ordered, count = np.sort(scores), (1 - _UNIFORM_SHARE) * share * len(scores)
+    ordered, count = np.sort(scores), share * len(scores)
+    floors = _CLASS_SHARE * count / np.bincount(labels)[labels]
+    count -= np.minimum(floors, 1.0).sum()
     # If the rows above an index are certain, the others share what is left of `count`. The true scale is the largest.
     scales = (count - np.arange(len(scores))[::-1]) / np.maximum(ordered.cumsum(), 1e-200)
     with np.errstate(over="ignore"):
-        return np.asarray(np.minimum(scales.max(initial=0.0) * scores, 1e30) + _UNIFORM_SHARE * share)
+        return np.asarray(np.minimum(scales.max(initial=0.0) * scores, 1e30) + floors)
 
 
 def _build_envelope(weights: np.ndarray, curvatures: np.ndarray, leverages: np.ndarray, rates: np.ndarray) -> _Envelope:
