@@ -16,6 +16,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Coverage and exclusion with splits](coverage.md)
 - [Delayed and partial retrains](delayed-and-partial-retrains.md)
 - [Splits, and the formats that the optimizer, the pool and named models share](splits.md)
+- [Handovers within a round](elastic-pool.md)
 
 ## The optimizer
 
@@ -25,6 +26,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [Carrying the reference across constant columns](constant-columns.md)
 - [Columns that cancel](dependent-columns.md)
 - [Standard errors of categories](standard-errors.md)
+- [Summaries of splits that do not fit](split-summaries.md)
+
+## Id models
+
+- [Ids are 64-bit keys in a vocabulary](id-keys.md)
+- [The optimizer of id models](id-optimizer.md)
+- [Id rounds on the cluster](id-rounds.md)
+- [Storing and serving id models](id-storage.md)
 
 ## Kernels and loading
 
@@ -55,6 +64,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Metadata that lists a directory's current files](table-metadata.md)
 - [S3 settings come from the AWS SDK's configuration](s3-settings.md)
 - [An unproven point and paired backslashes need an option](csv-ambiguities.md)
+- [Verifying while loading](verify-while-loading.md)
 
 ## Models and scoring
 
@@ -87,6 +97,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [Leader election](leader-election.md)
 - [The exchanges of a failover](failover-exchanges.md)
 - [One state machine for requests, schedules and publications](control-state-machine.md)
+- [The leader's cost with a long window or many new files](leader-cost.md)
+- [A lost site, a lost mount and stalled relays](lost-site.md)
 
 ## Storage and recovery
 
@@ -102,6 +114,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [The control state is stored under the archive's head](documents-under-the-head.md)
 - [Cluster identity and proven backups](cluster-identity.md)
 - [One importer for the state of earlier releases](state-importer.md)
+- [Evicting a silent replica](eviction.md)
+- [Catching up with a year of entries](bulk-catch-up.md)
+- [Changing the set of replicas](replica-set-changes.md)
 
 ## Transport
 
@@ -120,11 +135,15 @@ The [manual](../README.md#documentation) describes the present product.
 - [How a local cluster starts and stops its processes](local-cluster.md)
 - [Start-up and shutdown of `train`](command-start-up.md)
 - [`train` against its roofline](train-roofline.md)
+- [10,000 readers](many-readers.md)
+- [Reads without a quorum, and the client's cache](reads-without-a-quorum.md)
+- [Rotation and upgrades one node at a time, and the Helm chart](rolling-changes.md)
 
 ## Measurements and reviews
 
 - [The baseline commit](baseline.md)
 - [Two billion rows on 800 machines](full-scale-run.md)
+- [One read of 2 billion rows on 120 machines](single-read-on-120-machines.md)
 - [1,000 workers across four sites](wide-area-latency.md)
 - [Faults on separate machines](deployment-faults.md)
 - [A pool of 1,000 workers on one machine](pool-on-one-machine.md)
@@ -151,7 +170,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
 - [A member that applied no entries was never replaced](corrupt-etcd-index-keeps-two-replicas-unready.md)
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
-- [A disk that is lost while another replica rejoins stops the cluster (open)](disk-loss-during-rejoin-stops-cluster.md)
+- [A disk that is lost while another replica rejoins stops the cluster](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
 - [An emptied replica can copy a history that precedes a restore](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
@@ -168,7 +187,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
 - [A leader that was cut off from a site kept its lease if the sites' shards had the same names](handover-ignores-site-with-same-shard-names.md)
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
-- [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
+- [A handover can go to a replica with more workers but fewer rows](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
