@@ -54,6 +54,7 @@ $(RUNTIME): pyproject.toml requirements.lock | $(BIN)/pip
 
 $(DEVELOPMENT): $(RUNTIME)
 	$(PIP) install --no-compile --no-deps --requirement requirements.lock
+	$(BIN)/python -c 'from detnewton.numerics.native import load_kernels; load_kernels("ids")'
 	touch $@
 
 .tools/bin/etcd:

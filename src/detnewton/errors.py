@@ -1,4 +1,6 @@
-"""Exceptions shared by every layer."""
+"""Exceptions shared by every layer, and the formatting of their messages."""
+
+_LISTED_NAME_COUNT = 8
 
 
 class DetnewtonError(Exception):
@@ -31,3 +33,8 @@ class MemoryLimitError(InputError):
 
 class AuditError(DetnewtonError):
     """A stored record violates a guarantee."""
+
+
+def format_names(names: list[str]) -> str:
+    listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
+    return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 
 import numpy as np
 import pyarrow as pa
@@ -148,7 +149,8 @@ def test_categories_of_a_stale_copy_do_not_reach_the_encoding(tmp_path, has_root
     init_options = ["--data", tmp_path / "data"] * has_root
     worker_arguments = "worker", "--config", tmp_path / "deployment.toml", *POOL, "--worker-name", "a"
     with run_deployment(tmp_path, init_options, []) as client:
-        with run_node(*worker_arguments, "--data-directory", tmp_path / "disk"):
+        # After SIGTERM, the worker would finish the retrain within its `notice_seconds`.
+        with run_node(*worker_arguments, "--data-directory", tmp_path / "disk", stop_signal=signal.SIGINT):
             wait_until(lambda: client.get_status().workers)
             retrain_id = client.submit_retrain("hour", manifest=manifest, categorical=["device"])
             if has_root:

@@ -1,6 +1,7 @@
 """A deployment made by `init`, whose nodes are started by their own commands."""
 
 import contextlib
+import signal
 import subprocess
 
 from detnewton import Client
@@ -9,12 +10,12 @@ from tests.support.commands import COMMAND, run_command
 
 
 @contextlib.contextmanager
-def run_node(*arguments):
+def run_node(*arguments, stop_signal=signal.SIGTERM):
     with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
         try:
             yield
         finally:
-            process.terminate()
+            process.send_signal(stop_signal)
     assert process.returncode == 0, f"{process.args} exited with status {process.returncode}"
 
 

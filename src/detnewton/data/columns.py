@@ -10,10 +10,10 @@ from detnewton.cell_text import NUMBER
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.tables import TableFile
-from detnewton.errors import InputError
+from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.ids.arrow_cells import is_id_type
-from detnewton.objective.column_patterns import format_names, match_names, match_patterns
+from detnewton.objective.column_patterns import match_names, match_patterns
 from detnewton.objective.encoding import IdColumn, list_id_columns
 from detnewton.objective.id_fields import divide_columns
 from detnewton.scoring import parse_element_name

@@ -26,10 +26,9 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, open_table
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
-from detnewton.objective.column_patterns import format_names
 from detnewton.objective.id_fields import divide_columns
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "

@@ -36,7 +36,7 @@ from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, SPAN_BYTES
 from detnewton.data.tables import TableFile, is_empty_file, open_stored_table, open_table
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.ids.block import IdBlock
@@ -44,7 +44,6 @@ from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.column_patterns import format_names
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
 from detnewton.objective.id_fields import divide_columns

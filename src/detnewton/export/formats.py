@@ -3,10 +3,9 @@
 import enum
 from pathlib import Path
 
-from detnewton.errors import InputError
+from detnewton.errors import InputError, format_names
 from detnewton.files import write_atomically
 from detnewton.model import Model
-from detnewton.objective.column_patterns import format_names
 
 
 class ExportFormat(enum.StrEnum):

@@ -5,15 +5,8 @@ from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
 from detnewton.cell_text import fold_name
-from detnewton.errors import InputError
+from detnewton.errors import InputError, format_names
 from detnewton.scoring import parse_element_name
-
-_LISTED_NAME_COUNT = 8
-
-
-def format_names(names: list[str]) -> str:
-    listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
-    return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
 
 
 def match_patterns(names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
