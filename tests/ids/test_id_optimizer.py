@@ -9,7 +9,7 @@ from scipy import sparse
 from detnewton.errors import AuditError, InputError, MissingClassError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.id_optimizer import update as update_module
-from detnewton.id_optimizer.in_memory import InMemoryIdWorkers
+from detnewton.id_optimizer.in_memory import InMemoryIdWorkers, run_id_rounds
 from detnewton.id_optimizer.replay import verify_id_step
 from detnewton.id_optimizer.start import restart_id_state
 from detnewton.id_optimizer.state import StepKind
@@ -233,3 +233,22 @@ def test_sums_that_would_take_a_kernel_out_of_bounds_are_malformed():
     assert not any(replace(sums, gradients=[item, *gradients]).is_well_formed(task) for item in changed_gradients)
     changed_votes = replace(votes, parents=(votes.get_parents() + 10**6).tobytes())
     assert not replace(sums, votes=[changed_votes, *other_votes]).is_well_formed(task)
+
+
+@pytest.mark.parametrize("id_l2", [None, 3e-4, 1e6])
+def test_the_parameter_count_approximates_the_trace_of_the_hat_matrix(id_l2):
+    problem = generate_problem(item_count=300)
+    fit = fit_problem(problem, id_l2=id_l2)
+    objective = ExplicitObjective(problem, fit.updates[-1].state.id_l2)
+    curvatures = objective.weights / (2 + 2 * np.cosh(objective.matrix @ objective.convert_fit(fit)))
+    hessian = (objective.matrix.T @ sparse.diags_array(curvatures) @ objective.matrix).toarray()
+    expected = np.trace(np.linalg.solve(hessian + np.diag(objective.penalties), hessian))
+    assert 0.9 * expected < fit.updates[-1].dense.parameter_count < 1.3 * expected
+
+
+def test_a_nested_field_may_be_a_list_in_only_some_splits():
+    parts = build_parts(BASE)
+    parts[1] = build_parts(change_problem(fields=BASE.fields | {"shop": build_field_matrix(BASE.fields["shop"])}))[1]
+    *_, (update, _) = run_id_rounds(*create_problem_state(BASE), parts, 1)
+    assert update.dense.failure is None
+    assert update.dense.loss == pytest.approx(fit_problem(BASE).updates[-1].dense.loss, rel=1e-6)

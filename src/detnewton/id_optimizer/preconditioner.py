@@ -71,6 +71,13 @@ def build_preconditioner(state: IdState, sums: IdSums, store: VectorStore, threa
     return Preconditioner(hierarchy, pivots_digest, factor_digest, _add_column_sums(overlaps), gram_digest)
 
 
+def count_effective_ids(state: IdState, store: VectorStore) -> float:
+    """Estimate the ids' degrees of freedom: the sum of `1 - id_l2 / pivot` over the primary nodes."""
+    assert state.preconditioner
+    weighted_inverses = store.get_array(state.preconditioner.inverse_pivots_digest)[: state.id_count]
+    return max(state.id_count - state.id_l2 * float(weighted_inverses.sum(dtype=np.float64)) / _FINE_WEIGHT, 0.0)
+
+
 def compute_basis_penalties(state: IdState) -> np.ndarray:
     """Return the `l2` of each centred and scaled dense column, then 0 for the intercept."""
     assert state.dense.frame

@@ -26,7 +26,9 @@ def detect_structure(
     sample: KeySample, field_sizes: list[int], list_fields: list[int]
 ) -> tuple[list[FieldNode], list[Regression]]:
     keys = sample.get_keys()
-    pairs = {field: _pair_rows(keys[:, field]) for field, size in enumerate(field_sizes) if size > 1}
+    # A field that is a list in only some files has sampled keys, but a link requires one id in every row.
+    scalar_fields = [field for field, size in enumerate(field_sizes) if size > 1 and field not in list_fields]
+    pairs = {field: _pair_rows(keys[:, field]) for field in scalar_fields}
     order = sorted((f for f in pairs if pairs[f].shape[1] >= _MIN_PAIR_COUNT), key=field_sizes.__getitem__)
     pairs = {field: pairs[field] for field in order}
     children: list[list[int | None]] = [[] for _ in field_sizes]

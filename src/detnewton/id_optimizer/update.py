@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
 from detnewton.id_optimizer.certificate import ID_GAP_TOLERANCE, GapBound, bound_gap
+from detnewton.id_optimizer.preconditioner import count_effective_ids
 from detnewton.id_optimizer.state import INITIAL_MAX_CHANGE, IdDecision, IdState, StepKind
 from detnewton.id_optimizer.step import IdStep
 from detnewton.id_optimizer.sums import IdSums
@@ -134,14 +135,12 @@ class _IdRound:
         assert state.point and state.preconditioner and state.dense.frame
         progress = replace(state.progress, objective=max(min(objective, state.progress.objective), MIN_OBJECTIVE))
         if state.needs_coarse_hessian:
-            inverse_pivots = self._store.get_array(state.preconditioner.inverse_pivots_digest)[: state.id_count]
             column_count = state.preconditioner.hierarchy.column_count
-            shrinkage = state.id_l2 * float(inverse_pivots.sum(dtype=np.float64))
             progress = replace(
                 progress,
                 curvature_sum=float(self._sums.coarse_hessian[-count_hessian_values(column_count + 1)]),
                 build_round=self._round_number,
-                parameter_count=len(state.point.dense) + max(state.id_count - shrinkage, 0.0),
+                parameter_count=len(state.point.dense) + count_effective_ids(state, self._store),
             )
         accepted = Point(
             coefficients=state.point.dense,
