@@ -93,3 +93,29 @@ def test_gate_scores_the_model_in_service_with_all_its_ids(data_directory, start
     last = check_retrain(5, "rejected", **IDS)
 
     wait_until(lambda: run_audit(cluster.state_directory)["expired_count"] >= len(last.rounds))
+
+
+def test_gate_publishes_rare_ids_and_rejects_default_values_of_id_fields(tmp_path, start_cluster):
+    def write_hour(hour, **defaults):
+        for shard in range(2):
+            columns, _ = build_columns((hour, shard))
+            columns["user"] = np.random.default_rng((shard, hour, 1)).integers(0, 10**6, 4000)
+            columns["hour"] = np.full(4000, hour)
+            columns |= {name: np.full(4000, value) for name, value in defaults.items()}
+            write_columns(tmp_path / "data" / f"hour-{hour}" / f"shard-{shard}.parquet", columns)
+        (tmp_path / "data" / f"hour-{hour}" / "_SUCCESS").touch()
+
+    for hour, defaults in enumerate([{}, {}, {"ad": ""}, {"page": -1}, {}, {"user": -1}], 1):
+        write_hour(hour, **defaults)
+    cluster = start_cluster(tmp_path / "data", "--workers", 2, "--ids", "ad,page,user,hour", replica_count=1)
+    client = cluster.client
+
+    run_retrain(client, 1)
+    run_retrain(client, 2)
+    assert "'ad' has a default value: it is missing in 100%" in run_retrain(client, 3, "rejected").reason
+    assert "'page' has a default value: it is constant in 100%" in run_retrain(client, 4, "rejected").reason
+    run_retrain(client, 5, "rejected", id_l2=1e-6)
+    run_retrain(client, 5, window=4)
+    assert {"hour-2", "hour-3", "hour-4"}.intersection(client.get_model().older_snapshots) == {"hour-2"}
+    last = run_retrain(client, 6, window=2)  # `user` has no effect on the labels.
+    assert run_audit(cluster.state_directory)["replayed_count"] == last.version

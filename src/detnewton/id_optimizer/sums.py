@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from detnewton.id_optimizer.field_sums import FieldSums, combine_field_sums
 from detnewton.id_optimizer.key_sample import KeySample, merge_key_samples
 from detnewton.id_optimizer.task import IdTask
 from detnewton.numerics.ids.key_counts import KeyCounts, merge_key_counts
@@ -39,6 +40,8 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     trace: float = 0.0
     """Of the ids' Hessian, if there is a `dense_hessian`."""
     dropped_row_count: int = 0
+    field_sums: dict[int, FieldSums] = {}
+    """For those of `IdTask.list_profiled_ages` that have rows. Weights are those in the files."""
 
     def count_bytes(self) -> int:
         """Return the size of the arrays."""
@@ -48,6 +51,7 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             + sum(len(item.parents) for item in self.votes)
             + sum(len(item.keys) + item.counts.nbytes + item.mean_squares.nbytes for item in self.key_counts)
             + (len(self.sample.keys) + self.sample.features.nbytes if self.sample else 0)
+            + sum(item.modes.entries.nbytes + item.term_sums.nbytes for item in self.field_sums.values())
             + self.coarse_hessian.nbytes
             + self.dense_hessian.nbytes
         )
@@ -83,6 +87,8 @@ class IdSums(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             )
             and all(array.itemsize == 8 and len(array) == size and is_bounded(array) for array, size in expected_arrays)
             and 0 <= self.trace < math.inf
+            and self.field_sums.keys() <= set(task.list_profiled_ages())
+            and all(item.is_well_formed(task.field_count) for item in self.field_sums.values())
         )
 
 
@@ -110,4 +116,8 @@ def add_id_sums(parts: Sequence[IdSums], thread_count: int = 1) -> IdSums:
         extremes=np.max([part.extremes for part in parts], axis=0),
         trace=math.fsum(part.trace for part in parts),
         dropped_row_count=sum(part.dropped_row_count for part in parts),
+        field_sums={
+            age: combine_field_sums([part.field_sums[age] for part in parts if age in part.field_sums])
+            for age in sorted({age for part in parts for age in part.field_sums})
+        },
     )

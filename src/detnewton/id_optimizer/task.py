@@ -7,6 +7,9 @@ from detnewton.id_optimizer.state import FieldNode, Hierarchy, IdLayout, IdState
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.task import RoundTask
 
+_MAX_PROFILED_SNAPSHOT_COUNT = 100
+"""It bounds the size of `IdSums.field_sums`."""
+
 
 class IdTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     dense: RoundTask
@@ -37,6 +40,11 @@ class IdTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
 
     def list_regressions(self) -> list[Regression]:
         return self.layout.regressions if self.layout and self.needs_structure else []
+
+    def list_profiled_ages(self) -> list[int]:
+        """Return the snapshots that need `FieldSums`. Only a round with the dense Hessian can converge."""
+        query = self.dense.snapshot_query
+        return sorted(query.score_ages)[:_MAX_PROFILED_SNAPSHOT_COUNT] if query and self.needs_dense_hessian else []
 
     def list_vector_digests(self) -> list[str]:
         digests = [self.layout.vocabulary_digest, self.point.ids_digest] if self.layout and self.point else []

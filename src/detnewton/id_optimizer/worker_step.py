@@ -6,10 +6,13 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import chain
+from typing import cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from msgspec.structs import replace
 
+from detnewton.id_optimizer.field_sums import FieldSums, sample_fields
 from detnewton.id_optimizer.key_counting import count_keys
 from detnewton.id_optimizer.row_pass import RowPass, SliceGroup
 from detnewton.id_optimizer.sums import IdSums, add_id_sums
@@ -66,6 +69,7 @@ class IdWorkerStep:
             else:
                 groups, batch = self._evaluate_splits(task, store, batch)
                 sums = RowPass(task, store, groups, self._thread_count).compute_sums()
+                sums = replace(sums, field_sums=_sample_snapshots(batch, task.list_profiled_ages()))
             totals[:] = [add_id_sums([*totals, sums], self._thread_count)]
             return batch
 
@@ -140,6 +144,13 @@ class IdWorkerStep:
         fields = range(task.field_count if task.current and parts else 0)
         coefficients = list(map_in_threads(load_field, fields, self._thread_count))
         self._current_sums.update(zip(parts, map_in_threads(evaluate_slice, parts, self._thread_count), strict=True))
+
+
+def _sample_snapshots(evaluated_splits: list[WeightedRows], ages: list[int]) -> dict[int, FieldSums]:
+    slices = defaultdict[int, list[EvaluatedSlice]](list)
+    for split in evaluated_splits:
+        slices[split.age] += (cast(EvaluatedSlice, part) for part in split.rows.slices if part.weight_sum > 0)
+    return {age: sample_fields(slices[age]) for age in ages if slices[age]}
 
 
 def _index_slots(dictionary: IdDictionary, keys: np.ndarray) -> np.ndarray:

@@ -127,7 +127,7 @@ class ClosedRound:
         vectors = {digest: available_vectors[digest] for digest in checkpoint.list_vector_digests()}
         if published is None:
             model = replace(self._build_model(update, version), suspended_sites=list(spec.suspended_sites) or UNSET)
-            checkpoint, outcome = self._decide_outcome(update, checkpoint)
+            checkpoint, outcome = self._decide_outcome(update, checkpoint, id_sums)
             if ids and outcome:
                 model = add_id_coefficients(model, ids, vectors)
         else:
@@ -165,10 +165,18 @@ class ClosedRound:
         baseline = checkpoint.review.baseline if checkpoint.review and outcome and model.converged else None
         return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline, id_sums, new_vectors), result
 
-    def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
+    def _decide_outcome(
+        self, update: Update, checkpoint: Checkpoint, id_sums: IdSums | None
+    ) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None
         review, violations, report = judge_round(
-            checkpoint.review, self.round.state, self.inputs.responses, update, self._sum_snapshots
+            checkpoint.review,
+            self.round.state,
+            self.inputs.responses,
+            update,
+            self._sum_snapshots,
+            checkpoint.ids.field_names if checkpoint.ids else None,
+            id_sums.field_sums if id_sums else None,
         )
         checkpoint = replace(checkpoint, review=review)
         if update.gap_bound is None:

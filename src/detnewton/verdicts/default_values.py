@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.formats.reports import FailedCheck, GateMeasure
+from detnewton.id_optimizer.field_sums import NULL_HASH, FieldSums
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import find_two_valued_columns
 from detnewton.optimizer.column_modes import ColumnModes
@@ -97,9 +98,38 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
         fields.append(np.array([*[np.nan] * 4, gain, mode, share, share, *common_hashes]))
     with np.errstate(over="ignore"):  # Values are compared with stored ones, so they are rounded alike.
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
-    margin_cost = click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0
+    margin_cost = _compute_margin_cost(click_rate)
     is_category = np.pad(is_category, (0, len(mode_names)))
     return ColumnProfiles._make([[*feature_names, *mode_names], *arrays, mode_names, is_category, margin_cost])
+
+
+def build_id_profiles(sums: FieldSums, field_names: list[str], click_rate: float) -> ColumnProfiles:
+    """An id field is profiled like a categorical column, whose gain follows from the variance of its margin term."""
+    _, hashes, shares = sums.modes.get_entries().astype(np.float64)
+    unknown, margin_cost = np.full(len(field_names), np.nan), _compute_margin_cost(click_rate)
+    return ColumnProfiles(
+        names=field_names,
+        minima=unknown,
+        maxima=unknown,
+        means=unknown,
+        deviations=unknown,
+        gains=margin_cost * sums.compute_term_variances(),
+        modes=np.where(shares >= _MIN_CATEGORY_SHARE, hashes, np.nan),
+        mode_shares=shares,
+        mode_share_bounds=shares,
+        common_values=np.where(shares >= _MIN_COMMON_SHARE, hashes, np.nan),
+        second_values=unknown,
+        mode_names={
+            name: f"{name}={'missing' if value == NULL_HASH else 'constant'}"
+            for name, value in zip(field_names, hashes, strict=True)
+        },
+        is_category=np.zeros(len(field_names), bool),
+        margin_cost=margin_cost,
+    )
+
+
+def _compute_margin_cost(click_rate: float) -> float:
+    return click_rate * (1 - click_rate) / 2 / compute_entropy(click_rate) if 0 < click_rate < 1 else 0.0
 
 
 @np.errstate(all="ignore")

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from detnewton.errors import MissingClassError
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport
 from detnewton.formats.settings import compute_decay
+from detnewton.id_optimizer.field_sums import FieldSums
 from detnewton.optimizer.loss_sums import LossField
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.responses import Response
@@ -32,7 +33,9 @@ from detnewton.verdicts.contradictions import (
 )
 from detnewton.verdicts.culprits import find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.default_values import (
+    ColumnProfiles,
     accept_profiles,
+    build_id_profiles,
     build_profiles,
     check_default_values,
     get_accepted_means,
@@ -41,6 +44,7 @@ from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
 from detnewton.verdicts.loss_check import LossComparison
+from detnewton.verdicts.named_table import NamedTable
 from detnewton.verdicts.offsets import OffsetFit, measure_offset
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.predicted_rates import predict_click_rates
@@ -81,16 +85,18 @@ def judge_round(
     responses: list[Response],
     update: Update,
     sum_totals: Callable[[], dict[int, SnapshotTotals]],
+    field_names: list[str] | None = None,
+    field_sums: dict[int, FieldSums] | None = None,
 ) -> Judgement:
     """`update` follows from `state` and `responses`. Raise `UnfitSnapshotsError` if an older snapshot is unfit.
 
-    `sum_totals` is called only once every included split is loaded.
+    `sum_totals` is called only once every included split is loaded. `field_names` and `field_sums` are an id model's.
     """
     if state.frame is None:  # A starting round asks every split for its column sums again.
         review = review.discard_sums()
     review = review.add_responses(responses, update.state.round_count).add_losses(responses, update)
     if update.gap_bound is not None:
-        return _Judge(review, update, sum_totals()).judge_optimum()
+        return _Judge(review, update, sum_totals()).judge_optimum(field_names or [], field_sums or {})
     query = review.build_query(state.settings)
     has_older = len(query.score_ages) > 1 or bool(query.column_ages)
     if has_older and update.failure is not None and update.state.accepted is not None:
@@ -123,9 +129,10 @@ class _Judge:
         if self._update.state.current_point is not None:
             self._skip_unaccepted_snapshots(self._list_unaccepted_ages(), f"its window has {failure}")
 
-    def judge_optimum(self) -> Judgement:
+    def judge_optimum(self, field_names: list[str], field_sums: dict[int, FieldSums]) -> Judgement:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
         review, baseline, settings = self._review, self._baseline, self._settings
+        id_checks, id_profiles = self._judge_id_fields(field_names, field_sums)
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         newest = observations[0].summarize_traffic()
@@ -134,6 +141,7 @@ class _Judge:
         if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
             newest = replace(newest, information=None, offset=None)
         checks += filter(None, [self._columns.failed_check or review.failed_check, *self._columns.value_checks])
+        checks += id_checks
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
         comparison = self._comparison
@@ -157,6 +165,7 @@ class _Judge:
             baseline,
             segments=segments if settings.gate else None,
             profiles=older_profiles or self._columns.profiles,
+            id_profiles=id_profiles,
             traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -346,14 +355,9 @@ class _Judge:
         checks = [] if self._baseline.traffic else self._judge_labels(statistics)
         max_increase, names = self._settings.gate_max_loss_increase, state.feature_names
         profiles = {age: build_profiles(item, review.modes[age], names) for age, item in statistics.items()}
-        check_profiles = partial(check_default_values, served_point=state.current_point, max_increase=max_increase)
-        peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
-        for age, item in profiles.items():
-            check = check_profiles(item, table) if table else peer_checks.get(age)
-            if check and age > 0:
-                self._add_verdict(age, check.message, depends_on_columns=True)
-            elif check and not (decision.changes_units or review.failed_check):
-                checks.append(check)
+        default_checks = self._judge_default_values(profiles, table, state.current_point)
+        if not (decision.changes_units or review.failed_check):
+            checks += default_checks
         if not checks:
             self._judge_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
         for age in self._list_fit_ages(profiles.keys() - {0}):
@@ -361,6 +365,36 @@ class _Judge:
         if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
             decision = replace(decision, older_profiles=table)
         return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
+
+    def _judge_default_values(
+        self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
+    ) -> list[FailedCheck]:
+        """Add the verdicts of the older snapshots, and return the failed check of the newest, if any."""
+        max_increase, checks = self._settings.gate_max_loss_increase, []
+        check_profiles = partial(check_default_values, served_point=served_point, max_increase=max_increase)
+        peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
+        for age, item in profiles.items():
+            check = check_profiles(item, table) if table else peer_checks.get(age)
+            if check and age > 0:
+                self._add_verdict(age, check.message, depends_on_columns=True)
+            elif check:
+                checks.append(check)
+        return checks
+
+    def _judge_id_fields(
+        self, field_names: list[str], field_sums: dict[int, FieldSums]
+    ) -> tuple[list[FailedCheck], NamedTable | None]:
+        """Return the newest snapshot's default values, and the next `Baseline.id_profiles`."""
+        table, moments = self._baseline.id_profiles, self._update.state.moments
+        assert moments is not None
+        click_rate = moments.click_weight_sum / moments.weight_sum
+        profiles = {
+            age: build_id_profiles(field_sums[age], field_names, click_rate) for age in self._list_fit_ages(field_sums)
+        }
+        checks = self._judge_default_values(profiles, table, None)
+        for age in self._list_fit_ages(profiles):
+            table = accept_profiles(profiles[age], table)
+        return checks, table
 
     def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:
         """Return those of `ages` that have rows and no verdict, oldest first."""

@@ -17,7 +17,7 @@ class EvaluatedSlice(RowSlice):
     def __init__(self, part: RowSlice, point: np.ndarray, slot_coefficients: Sequence[np.ndarray]) -> None:
         """`slot_coefficients` has a float64 array for each field, or is empty for a model without ids."""
         vars(self).update(vars(part))
-        block = part.block
+        block, self.slot_coefficients = part.block, slot_coefficients
         self.residuals, self.curvatures = block.offsets.copy(), np.empty(len(block.offsets))
         """Both are weighted by sample weight."""
         add_id_margins(part.id_blocks, slot_coefficients, self.residuals)
