@@ -74,6 +74,8 @@ class ColumnPlan:
     """The columns of id fields that the file has."""
     list_names: tuple[str, ...] = ()
     """The stored name of each that holds lists or vectors, once for each of its fields."""
+    flat_id_names: dict[str, str] = field(default_factory=dict)
+    """The stored name of each that the page decoder may read, because it holds texts or signed integers."""
 
 
 @dataclass(frozen=True)

@@ -3,18 +3,21 @@
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
+from itertools import pairwise
 
 import numpy as np
 
 from detnewton.data.chunks import Chunk
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.id_columns import read_id_parts
+from detnewton.data.id_pages import DecodedIds, decode_id_columns
 from detnewton.ids.cells import IdCells, compute_item_keys
 from detnewton.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
 from detnewton.ids.keys import mix_bits
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.ids.dictionary import IdDictionary
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
+from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.encoding import IdColumn, IdField, list_id_columns
 
@@ -68,14 +71,14 @@ def load_id_blocks(
     columns, crosses = list_id_columns(fields), [field for field in fields if len(field.columns) > 1]
     crossed_columns, crossed_entries = list_id_columns(crosses), dict[IdColumn, FieldEntries]()
     row_factors = mix_bits(np.arange(1, chunk.row_count + 1, dtype=np.uint64) + chunk.first_row) | 1
-    blocks, hashes = {}, {}
+    blocks, hashes = dict[tuple[IdColumn, ...], IdBlock](), dict[tuple[IdColumn, ...], object]()
 
     def store_field(key: tuple[IdColumn, ...], entries: FieldEntries, slots: np.ndarray) -> None:
         blocks[key] = IdBlock(dictionaries[key], slots, entries.offsets, entries.values)
         words = entries.keys if entries.values is None else mix_bits(entries.keys + entries.values.view(np.uint32))
         hashes[key] = words @ (row_factors if entries.offsets is None else row_factors.repeat(np.diff(entries.offsets)))
 
-    def load_column(column: IdColumn) -> None:
+    def store_from_arrow(column: IdColumn) -> None:
         dictionary, parts, slots = dictionaries.get((column,)), [], []
         for part in _read_parts(chunk, column):
             if isinstance(part, IdCells):
@@ -90,7 +93,23 @@ def load_id_blocks(
             store_field((column,), entries, slots[0] if len(slots) == 1 else np.concatenate(slots))
         if column in crossed_columns:
             crossed_entries[column] = entries
-        report_progress(1 / len(columns))
+
+    def store_from_pages(column: IdColumn, ids: DecodedIds) -> None:
+        if column in crossed_columns:
+            crossed_entries[column] = FieldEntries(ids.keys.take(ids.indices))
+        if dictionary := dictionaries.get(key := (column,)):
+            slots, column_hash = np.zeros(len(ids.keys), np.uint32), np.empty(1, np.uint64)
+            slots[1:] = dictionary.assign_slots(ids.keys[1:])
+            call_kernel("expand_slots", ids.keys, slots, row_factors, ids.indices, column_hash)
+            blocks[key], hashes[key] = IdBlock(dictionary, ids.indices), column_hash[0]
+
+    def load_columns(task_columns: Sequence[IdColumn]) -> None:
+        for column, ids in decode_id_columns(chunk, task_columns):
+            if ids is None:
+                store_from_arrow(column)
+            else:
+                store_from_pages(column, ids)
+            report_progress(1 / len(columns))
 
     def load_cross(field: IdField) -> None:
         entries = cross_entries(*(crossed_entries[column] for column in field.columns))
@@ -98,7 +117,9 @@ def load_id_blocks(
 
     for segment in chunk.segments:
         segment.span.retain_rows(segment.rows)
-    list(map_in_threads(load_column, columns, min(thread_count, len(columns))))
+    task_count = min(thread_count, len(columns))
+    bounds = pairwise(len(columns) * index // task_count for index in range(task_count + 1))
+    list(map_in_threads(load_columns, (columns[start:stop] for start, stop in bounds), task_count))
     list(map_in_threads(load_cross, crosses, min(thread_count, len(crosses) or 1)))
     field_hashes = np.array([hashes[field.columns] for field in fields], np.uint64)
     return [blocks[field.columns] for field in fields], field_hashes.tobytes()

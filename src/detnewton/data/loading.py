@@ -27,6 +27,7 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.data.id_columns import count_list_entries
+from detnewton.data.id_pages import is_flat_id_type
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.parquet_pages import may_have_large_pages
@@ -561,5 +562,10 @@ def _plan_columns(
         },
         allows_missing=settings.missing is not None,
         id_names=id_names,
+        flat_id_names={
+            name: stored_name
+            for name in id_names
+            if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
+        },
         list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),
     )

@@ -60,11 +60,12 @@ class ParquetLayout:
     leaf_indexes: dict[str, list[int]]
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
+    _null_counts: np.ndarray | None = None
 
     def get_jobs(self) -> np.ndarray:
         """Return a `Job` for each row group and leaf column, with a file offset as its source.
 
-        `IS_DECODED` is 0 if the footer already shows that the kernel would refuse it.
+        `IS_DECODED` is 0 if the footer already shows that the kernel would refuse it, whatever its nulls.
         """
         if self._jobs is None:
             self._jobs = self._build_jobs()
@@ -75,6 +76,11 @@ class ParquetLayout:
         row_counts = self.get_jobs()[row_groups, leaf, Job.ROW_COUNT].astype(float)
         sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
         return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
+
+    def find_null_chunks(self, row_groups: Sequence[int], leaves: np.ndarray) -> np.ndarray:
+        """Return whether the footer counts a null, by row group and by leaf."""
+        shape = self.get_jobs().shape[:2]
+        return (np.zeros(shape) if self._null_counts is None else self._null_counts)[row_groups][:, leaves] > 0
 
     def list_chunk_ranges(self, row_groups: list[int], names: list[str]) -> list[ByteRange]:
         """Return the ranges that Arrow reads for the columns `names` of `row_groups`, in sorted order."""
@@ -159,14 +165,13 @@ class ParquetLayout:
         chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
         if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
             return jobs
-        chunk_types, *values = chunks.T.reshape(-1, *shape)
-        codecs, row_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets, null_counts = values
+        chunk_types, *values, self._null_counts = chunks.T.reshape(-1, *shape)
+        codecs, row_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets = values
         starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
         fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
         fields[Job.PHYSICAL_TYPE], fields[Job.IS_OPTIONAL] = types, repetitions == _OPTIONAL
-        is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (null_counts <= 0)
-        is_supported &= chunk_types == types
+        is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (chunk_types == types)
         fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
         return jobs
 
@@ -185,7 +190,7 @@ class SpanPages:
     def list_chunk_ranges(self) -> list[ByteRange]:
         return self.layout.list_chunk_ranges(self.row_groups, self.names)
 
-    def plan_jobs(self, names: Sequence[str | None], rows: range) -> np.ndarray:
+    def plan_jobs(self, names: Sequence[str | None], rows: range, *, allows_nulls: bool = False) -> np.ndarray:
         """Return the jobs that decode `rows`, by row group and by name. The name None has `IS_DECODED` 0."""
         leaves = np.array([-1 if name is None else self.layout.leaf_indexes.get(name, [-1])[0] for name in names])
         row_counts = np.array([[self.layout.metadata.row_group(index).num_rows] for index in self.row_groups])
@@ -194,6 +199,8 @@ class SpanPages:
         jobs[:, :, Job.IS_DECODED] &= (
             (leaves >= 0) & (jobs[:, :, Job.ROW_COUNT] == row_counts) & (row_counts.min() >= 0)
         )
+        if not allows_nulls:
+            jobs[:, :, Job.IS_DECODED] &= ~self.layout.find_null_chunks(self.row_groups, leaves)
         jobs[:, :, Job.START_ROW] = np.maximum(rows.start - first_rows, 0)
         jobs[:, :, Job.STOP_ROW] = np.minimum(rows.stop - first_rows, row_counts)
         return np.asarray(jobs[jobs[:, 0, Job.START_ROW] < jobs[:, 0, Job.STOP_ROW]])

@@ -5,14 +5,12 @@ from typing import Any
 import numpy as np
 
 from detnewton.ids.cells import KeyHasher
-from detnewton.ids.keys import BYTE_CLASSES
 from detnewton.numerics.native import call_kernel
 
 
 def _hash_texts(content: Any, starts: np.ndarray, stops: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     keys, is_irregular = np.empty(len(starts), "L"), np.empty(len(starts), bool)
-    data, byte_classes = np.frombuffer(content, np.uint8), np.frombuffer(BYTE_CLASSES, np.uint8)
-    call_kernel("hash_texts", data, starts, stops, byte_classes, keys, is_irregular)
+    call_kernel("hash_texts", np.frombuffer(content, np.uint8), starts, stops, keys, is_irregular)
     return keys, is_irregular
 
 

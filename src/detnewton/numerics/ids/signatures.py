@@ -44,7 +44,8 @@ ID_KERNELS = {
         "add_sparse": "L1 f1 d1",
         "merge_votes": "l1 i1 d1 i1 d1",
     },
-    "hash_kernels": {"hash_texts": "B1 l1 l1 B1 L1 ?1", "hash_integers": "L1 l0 L1"},
+    "hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
+    "page_kernels": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
     "key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",
         "find_keys": "L1 I1 L1 I1",

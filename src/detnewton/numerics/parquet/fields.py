@@ -22,6 +22,7 @@ class PhysicalType(enum.IntEnum):
     INT64 = 2
     FLOAT = 4
     DOUBLE = 5
+    BYTE_ARRAY = 6
 
 
 class Codec(enum.IntEnum):

@@ -39,6 +39,7 @@ _HEADER_FIELDS = [
     (8, 1),
     (8, 4),
 ]
+HEADER_FIELD_COUNT = len(_HEADER_FIELDS)
 _HEADER_PATHS = np.array([encode_path(*field_ids) for field_ids in _HEADER_FIELDS])
 _TYPE, _SIZE, _STORED_SIZE, _CRC, _LEVEL_ENCODING, _LEVEL_BYTES, _REPETITION_BYTES, _IS_COMPRESSED, _COUNTS = range(9)
 """From `_COUNTS` on, each page type has its value count and its encoding."""
@@ -51,7 +52,7 @@ def decode_chunks(jobs: np.ndarray, scratch: np.ndarray, stack: np.ndarray) -> N
     """Decode the rows from `START_ROW` to `STOP_ROW` of each job, and set its `IS_DECODED`."""
     page, capacity = np.int64(scratch.ctypes.data), len(scratch) // 2 - EXTRA_SCRATCH_BYTES
     dictionary = page + len(scratch) // 2
-    headers = carray(cast_address(dictionary + capacity), (1, len(_HEADER_PATHS)), np.int64)
+    headers = carray(cast_address(dictionary + capacity), (1, HEADER_FIELD_COUNT), np.int64)
     for k in range(len(jobs)):
         jobs[k, Job.IS_DECODED.value] = _decode_chunk(jobs[k], page, dictionary, capacity, headers, stack)  # type: ignore[arg-type]
 
@@ -65,14 +66,10 @@ def _decode_chunk(
     start_row, stop_row = job[Job.START_ROW.value], job[Job.STOP_ROW.value]
     # No checksum covers a header, and a wrong count shifts all later rows. Only the counts' total reveals that.
     while row < job[Job.ROW_COUNT.value]:
-        header_count, body = read_records(address, end, np.int64(0), _HEADER_PATHS, stack, headers)  # type: ignore[arg-type]
-        if header_count != 1 or header[_TYPE] not in (_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2):
+        is_dictionary, count, encoding, body, address = read_page_header(address, end, capacity, headers, stack)
+        if address > end:
             return False
-        if not (0 <= header[_STORED_SIZE] <= min(end - body, capacity) and 0 <= header[_SIZE] <= capacity):
-            return False
-        address, position = body + header[_STORED_SIZE], _COUNTS + 2 * max(header[_TYPE] - 1, 0)
-        count, encoding = header[position], header[position + 1]
-        if header[_TYPE] == _DICTIONARY_PAGE:
+        if is_dictionary:
             is_plain = encoding in (PageEncoding.PLAIN.value, PageEncoding.PLAIN_DICTIONARY.value)
             if row or dictionary_count or not is_plain or not 0 < count <= capacity // item_size:
                 return False
@@ -83,8 +80,10 @@ def _decode_chunk(
             start, stop = max(start_row - row, 0), min(stop_row - row, count)
             target, row = job[Job.TARGET_ADDRESS.value] + (row + start - start_row) * item_size, row + count
         if start < stop:
-            values, page_end = _unpack_page(job, header, count, body, page)
-            if values > page_end or not _decode_values(
+            levels, levels_end, values, page_end = unpack_page(job, header, body, page)
+            if values > page_end or (levels and not _are_all_defined(levels, levels_end, count)):
+                return False
+            if not _decode_values(
                 job, encoding, values, page_end, start, stop, count, target, dictionary, dictionary_count
             ):
                 return False
@@ -92,28 +91,45 @@ def _decode_chunk(
 
 
 @compile_kernel()
-def _unpack_page(job: np.ndarray, header: np.ndarray, count: int, body: int, page: int) -> tuple[int, int]:
-    """Verify and decompress `body` into `page`. Return the start and the end of its values, or (1, 0)."""
+def read_page_header(
+    address: int, end: int, capacity: int, headers: np.ndarray, stack: np.ndarray
+) -> tuple[bool, int, int, int, int]:
+    """Return whether it is a dictionary, its value count, its encoding, and its body's range, past `end` if invalid."""
+    header_count, body = read_records(address, end, np.int64(0), _HEADER_PATHS, stack, headers)  # type: ignore[arg-type]
+    header = headers[0]
+    is_known = header_count == 1 and header[_TYPE] in (_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2)
+    if not (is_known and 0 <= header[_STORED_SIZE] <= min(end - body, capacity) and 0 <= header[_SIZE] <= capacity):
+        return False, 0, 0, end, end + 1
+    index = _COUNTS + 2 * max(header[_TYPE] - 1, 0)
+    return header[_TYPE] == _DICTIONARY_PAGE, header[index], header[index + 1], body, body + header[_STORED_SIZE]
+
+
+@compile_kernel()
+def unpack_page(job: np.ndarray, header: np.ndarray, body: int, page: int) -> tuple[int, int, int, int]:
+    """Verify and decompress `body` into `page`. Return the ranges of its definition levels and of its values.
+
+    The values of an invalid page start after their end.
+    """
     size, stored_size, is_v2 = header[_SIZE], header[_STORED_SIZE], header[_TYPE] == _DATA_PAGE_V2
     if header[_CRC] != ABSENT and compute_crc32(body, stored_size, page) != header[_CRC] & 0xFFFFFFFF:
-        return 1, 0
+        return 0, 0, 1, 0
     levels, level_bytes = body, header[_LEVEL_BYTES] if is_v2 else 0
     if not 0 <= level_bytes <= min(size, stored_size) or (is_v2 and header[_REPETITION_BYTES]):
-        return 1, 0
+        return 0, 0, 1, 0
     values, end = page, page + size - level_bytes
     if job[Job.CODEC.value] == Codec.SNAPPY.value and not (is_v2 and header[_IS_COMPRESSED] == 0):
         if not decompress_snappy(body + level_bytes, body + stored_size, page, size - level_bytes):
-            return 1, 0
+            return 0, 0, 1, 0
     elif size == stored_size:
         copy_bytes(page, body + level_bytes, size - level_bytes)
     else:
-        return 1, 0
+        return 0, 0, 1, 0
     if header[_TYPE] == _DICTIONARY_PAGE or not job[Job.IS_OPTIONAL.value]:
-        return values, end
+        return 0, 0, values, end
     if not is_v2:
         levels, level_bytes = page + 4, load_value(page, np.int64) & 0xFFFFFFFF
         values = levels + level_bytes if header[_LEVEL_ENCODING] == PageEncoding.RLE.value else end + 1
-    return (values, end) if values <= end and _are_all_defined(levels, levels + level_bytes, count) else (1, 0)
+    return levels, levels + level_bytes, values, end
 
 
 @compile_kernel()
@@ -183,13 +199,13 @@ def _decode_values(
     page = physical_type, is_plain, bit_width, address, end, start, count
     if is_wide:
         wide_entries = carray(cast_address(dictionary), dictionary_count, np.float64)
-        return _fill_values(page, wide_entries, carray(cast_address(target), stop - start, np.float64))
+        return fill_values(page, wide_entries, carray(cast_address(target), stop - start, np.float64))
     entries = carray(cast_address(dictionary), dictionary_count, np.float32)
-    return _fill_values(page, entries, carray(cast_address(target), stop - start, np.float32))
+    return fill_values(page, entries, carray(cast_address(target), stop - start, np.float32))
 
 
 @compile_kernel()
-def _fill_values(page: tuple[int, bool, int, int, int, int, int], entries: np.ndarray, values: np.ndarray) -> bool:
+def fill_values(page: tuple[int, bool, int, int, int, int, int], entries: np.ndarray, values: np.ndarray) -> bool:
     physical_type, is_plain, bit_width, address, end, start, count = page
     if is_plain and bit_width > 1:
         return _convert_plain(physical_type, address + start * bit_width // 8, values)
