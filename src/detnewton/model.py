@@ -142,8 +142,9 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             raise InputError("the model has id_fields, but lacks the key ids, which names their coefficients")
 
         from detnewton.ids.margins import IdScorer
+        from detnewton.numerics.ids.scoring import load_scoring_functions
 
-        return IdScorer(self.id_fields, self.ids)
+        return IdScorer(self.id_fields, self.ids, load_scoring_functions)
 
     @cached_property
     def scorer(self) -> Scorer:

@@ -121,7 +121,7 @@ def _get_column_names(rows: Any) -> list[Any] | None:
     # One row of a pandas frame is a Series, whose index holds the names. Arrow's `columns` holds the arrays.
     for attribute in ("columns", "index") if hasattr(rows, "iloc") else ("column_names", "columns"):
         if (names := getattr(rows, attribute, None)) is not None:
-            return list(names.tolist() if hasattr(names, "tolist") else names)
+            return list(np.asarray(names, object).tolist() if hasattr(names, "tolist") else names)
     return None
 
 
@@ -200,6 +200,8 @@ def _select_columns(
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
     names, present = [term.name for term in terms], set(column_names)
     if len(present) == len(column_names) and present.issuperset(names):
+        if hasattr(type(rows), "_get_column_array"):
+            return _select_pandas_columns(terms, rows, column_names)
         return [rows[name] for name in names]
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
@@ -238,6 +240,16 @@ def _select_columns(
     return columns
 
 
+def _select_pandas_columns(terms: Sequence[Term], frame: Any, column_names: list[Any]) -> list[Any]:
+    """Every public accessor builds a Series, which takes longer than scoring 200 of its cells."""
+    indexes, columns = {name: index for index, name in enumerate(column_names)}, []
+    for term in terms:
+        array = frame._get_column_array(indexes[term.name])
+        is_plain = type(array) is np.ndarray or getattr(array.dtype, "storage", None) == "pyarrow"
+        columns.append(array if is_plain and isinstance(term, NumericTerm) else frame[term.name])
+    return columns
+
+
 def _is_single_row(rows: Any, scalar_names: list[str]) -> bool | None:
     """Return whether `rows` holds cells rather than columns, or None if its `scalar_names` do not show that."""
     if not isinstance(rows, Mapping):
@@ -255,6 +267,8 @@ def _convert_column(
 ) -> np.ndarray:
     """`names_by_decimal` collects a column with a decimal comma and one with an assumed point in the same call."""
     if isinstance(term, NumericTerm):
+        if type(values) is np.ndarray and values.ndim and values.dtype.kind in "biuf":
+            return values
         had_comma = bool(decimal_comma_columns) and fold_name(term.name) in decimal_comma_columns
 
         def find_decimal(evidence: Set[str]) -> str | None:

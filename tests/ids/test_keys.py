@@ -2,6 +2,7 @@
 
 import itertools
 from decimal import Decimal
+from functools import partial
 
 import numpy as np
 import pandas as pd
@@ -17,6 +18,7 @@ from detnewton.ids.fields import expand_items
 from detnewton.ids.keys import cross_keys
 from detnewton.ids.table import IdTable, encode_table
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
+from detnewton.numerics.native import call_kernel
 from detnewton.objective.categories import canonicalize_category
 from detnewton.objective.encoding import CategoryType
 
@@ -135,7 +137,8 @@ def test_regular_ids_and_their_pairs_do_not_collide():
     assert len(np.unique(pairs)) == 600**2
 
 
-def test_the_table_finds_the_keys_of_each_field_only():
+@pytest.mark.parametrize("kernel", [None, partial(call_kernel, "search_keys")], ids=["numpy", "compiled"])
+def test_the_table_finds_the_keys_of_each_field_only(kernel):
     generator = np.random.default_rng(0)
     keys = np.append(generator.integers(2**64, size=5000, dtype=np.uint64), np.array([1, 2, 3, 2**64 - 1], np.uint64))
     fields = [
@@ -145,4 +148,6 @@ def test_the_table_finds_the_keys_of_each_field_only():
     table = IdTable(encode_table(fields), [len(item) for item, _ in fields])
     for index, (field_keys, values) in enumerate(fields):
         expected = dict(zip(field_keys, values.astype(np.float32), strict=True))
-        assert table.find_coefficients(keys, np.array([index])).tolist() == [expected.get(key, 0) for key in keys]
+        assert table.find_coefficients(keys, np.array([index]), kernel).tolist() == [
+            expected.get(key, 0) for key in keys
+        ]

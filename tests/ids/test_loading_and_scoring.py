@@ -261,3 +261,20 @@ def test_scoring_ids_imports_only_numpy(tmp_path):
         "assert not {'pyarrow', 'numba', 'llvmlite', 'scipy', 'pandas'} & sys.modules.keys()"
     )
     subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+
+
+@pytest.mark.parametrize(
+    ("setup", "uses_kernels"),
+    [("pass", True), ("sys.modules['llvmlite'] = None", False), ("os.environ['NUMBA_UNCACHED_TARGET'] = '1'", False)],
+)
+def test_scoring_uses_cached_kernels_and_never_compiles(tmp_path, setup, uses_kernels):
+    model, _ = build_random_model(*load_chunks(write_table(FLAT_TABLE, tmp_path / "a.csv"), FLAT_SETTINGS))
+    model.save(tmp_path / "model.json")
+    rows = FLAT_TABLE.slice(0, 100).to_pydict()
+    program = (
+        f"import os, sys; {setup}; import detnewton; from detnewton.numerics import native;"
+        f"margins = detnewton.Model.load('model.json').compute_margins({rows!a});"
+        f"assert margins.tolist() == {model.compute_margins(rows).tolist()};"
+        f"assert native._load_engine.cache_info().currsize == {uses_kernels} and 'numba' not in sys.modules"
+    )
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)

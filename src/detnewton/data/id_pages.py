@@ -69,7 +69,7 @@ def _group_columns(indices: list[int], sizes: list[int]) -> list[list[int]]:
 def _decode_jobs(jobs: np.ndarray, row_count: int) -> Iterator[DecodedIds | None]:
     """`jobs` are by row group and by column, and each column has `row_count` selected rows."""
     value_count = min(int(jobs[:, :, Job.ROW_COUNT].max()) + 1, _MAX_PAGE_VALUE_COUNT)
-    key_start, scratch_start = SCRATCH_BYTES // 2, SCRATCH_BYTES // 2 + 8 * (row_count + 1)
+    key_start, scratch_start = SCRATCH_BYTES // 2, SCRATCH_BYTES // 2 + 8 * (2 * row_count + 1)
     page, keys, scratch = np.split(allocate_buffer(scratch_start + 32 * value_count), [key_start, scratch_start])
     keys, scratch, key_count = keys.view(np.uint64), scratch.view(np.uint64).reshape(4, -1), np.empty(1, np.int64)
     for column_jobs in jobs.transpose(1, 0, 2).copy():

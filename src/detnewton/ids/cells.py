@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from itertools import accumulate, chain
 from typing import Any, NamedTuple
 
@@ -21,7 +22,7 @@ _SEPARATOR = "\n"
 
 
 class KeyHasher(NamedTuple):
-    """Training replaces these functions by compiled ones."""
+    """`numerics/ids/hashing.py` has compiled equivalents."""
 
     hash_texts: Callable[[Any, np.ndarray, np.ndarray], tuple[np.ndarray, np.ndarray]] = hash_texts
     hash_integers: Callable[[np.ndarray], np.ndarray] = hash_integers
@@ -63,12 +64,18 @@ def convert_cells(values: Any) -> IdCells:
     if isinstance(values, _CELL_TYPES):
         raise TypeError(f"expected a cell for each row, got one {type(values).__name__}")
     if (arrow_values := find_arrow_array(values)) is not None:
-        from detnewton.ids.arrow_cells import convert_arrow_cells
-
-        return convert_arrow_cells(arrow_values)
+        return _import_arrow_converter()(arrow_values)
     if isinstance(getattr(values, "dtype", None), np.dtype):
         return _convert_array(np.asarray(getattr(values, "values", values)))
     return _convert_objects(list(restore_float_type(values.tolist() if hasattr(values, "tolist") else values, values)))
+
+
+@cache
+def _import_arrow_converter() -> Callable[[Any], IdCells]:
+    """An import statement for each column would take a microsecond."""
+    from detnewton.ids.arrow_cells import convert_arrow_cells
+
+    return convert_arrow_cells
 
 
 def find_arrow_array(values: Any) -> Any:
@@ -120,7 +127,7 @@ def _convert_objects(cells: list[Any]) -> IdCells:
     types = set(map(type, cells))
     if types == {int}:
         with suppress(OverflowError):
-            return IdCells(np.array(cells, np.int64), has_numbers=True)
+            return IdCells(np.fromiter(cells, np.int64, len(cells)), has_numbers=True)
     if any(issubclass(cell_type, LIST_TYPES) for cell_type in types):
         lists = [cell if isinstance(cell, LIST_TYPES) else [cell] for cell in cells]
         offsets = np.array([0, *accumulate(map(len, lists))])

@@ -1,12 +1,12 @@
 """What a model's id fields add to the margins."""
 
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from detnewton.errors import CellError, InputError
-from detnewton.ids.cells import IdCells, compute_item_keys
+from detnewton.ids.cells import NUMPY_HASHER, IdCells, KeyHasher, PackedTexts, compute_item_keys
 from detnewton.ids.coefficients import IdCoefficients
 from detnewton.ids.fields import FieldEntries, convert_id_column, cross_entries, expand_items
 from detnewton.objective.encoding import IdColumn, IdField, list_id_columns
@@ -16,14 +16,25 @@ _BLOCK_KEY_COUNT = 2**13
 """Searched at a time, so that the cache lines of one step are still cached in the next."""
 
 
+class ScoringFunctions(NamedTuple):
+    hasher: KeyHasher = NUMPY_HASHER
+    search_kernel: Callable[..., None] | None = None
+
+
 class IdScorer:
-    def __init__(self, fields: Sequence[IdField], coefficients: IdCoefficients) -> None:
+    def __init__(
+        self, fields: Sequence[IdField], coefficients: IdCoefficients, load_functions: Callable[[], ScoringFunctions]
+    ) -> None:
         self.fields, self.columns = fields, list_id_columns(fields)
         self.terms = [NumericTerm(column.name, 0.0) for column in self.columns]
         """They select `columns` from a table."""
         self.scalar_columns = {IdColumn(field.name) for field in fields}.intersection(self.columns)
-        self._coefficients = coefficients
+        self._coefficients, self._load_functions = coefficients, load_functions
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
+
+    def _choose_functions(self, cell_count: int) -> ScoringFunctions:
+        """A program whose columns have one cell does not pay for loading the kernels."""
+        return self._load_functions() if cell_count > 1 else ScoringFunctions()
 
     def convert_columns(self, values: Mapping[IdColumn, Any]) -> list[FieldEntries]:
         """`values` has the cells of some columns. Those of a column with `edges` are an array of numbers."""
@@ -45,7 +56,9 @@ class IdScorer:
                     f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
                     "read the column as text"
                 )
-        keys = iter(compute_item_keys(list(cells.values())))
+        items = next((item.items for item in cells.values()), ())
+        hasher = self._choose_functions(items.text_count if isinstance(items, PackedTexts) else len(items)).hasher
+        keys = iter(compute_item_keys(list(cells.values()), hasher))
         return [
             FieldEntries(expand_items(item, next(keys)), item.offsets) if isinstance(item, IdCells) else item
             for item in converted.values()
@@ -54,19 +67,20 @@ class IdScorer:
     def compute_margins(self, columns: Sequence[FieldEntries]) -> np.ndarray:
         """Return the float64 sum of all fields. `columns` has the entries of each of `self.columns`."""
         table, margins, scalar_keys = self._coefficients.get_table(), np.zeros(columns[0].row_count), {}
-        for index, (first, *others) in enumerate(self._column_indices):
-            entries = cross_entries(columns[first], columns[others[0]]) if others else columns[first]
+        kernel = self._choose_functions(len(margins)).search_kernel
+        for index, sources in enumerate(self._column_indices):
+            entries = columns[sources[0]] if len(sources) == 1 else cross_entries(*(columns[i] for i in sources))
             if entries.offsets is None:
                 scalar_keys[index] = entries.keys
             else:
-                terms = table.find_coefficients(entries.keys, np.array([index])).astype(np.float64)
+                terms = table.find_coefficients(entries.keys, np.array([index]), kernel).astype(np.float64)
                 terms *= 1.0 if entries.values is None else entries.values
                 margins += np.bincount(entries.find_row_indices(), terms, len(margins))
         if scalar_keys:
             keys = np.concatenate(list(scalar_keys.values())).reshape(len(scalar_keys), len(margins))
             indices, step = np.array(list(scalar_keys))[:, None], _BLOCK_KEY_COUNT // len(keys) + 1
             for start in range(0, len(margins), step):
-                terms = table.find_coefficients(keys[:, start : start + step], indices)
+                terms = table.find_coefficients(keys[:, start : start + step], indices, kernel)
                 margins[start : start + step] += terms.sum(axis=0, dtype=np.float64)
         return margins
 

@@ -4,7 +4,7 @@ The file has `MAGIC`, the id count as uint64, all uint64 keys, then all float32 
 The fields are consecutive, and the keys of each ascend.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
 from itertools import accumulate
 from typing import Any, NamedTuple
@@ -22,6 +22,7 @@ class _Directory(NamedTuple):
     """The index of the first key with each value of the leading bits. Keys are uniform, so few share those bits."""
 
     starts: np.ndarray
+    """It ends with the key count."""
     first_buckets: np.ndarray
     shifts: np.ndarray
     """These two have an entry for each field."""
@@ -62,13 +63,21 @@ class IdTable:
             parts.append((sizes.cumsum() - sizes + first_index).astype(np.uint32))
             shifts.append(64 - bit_count)
         first_buckets = np.array([0, *accumulate(map(len, parts))])
+        parts.append(self._bounds[-1:].astype(np.uint32))
         return _Directory(np.concatenate(parts), first_buckets, np.array(shifts, np.uint64))
 
-    def find_coefficients(self, keys: np.ndarray, field_indices: np.ndarray) -> np.ndarray:
+    def find_coefficients(
+        self, keys: np.ndarray, field_indices: np.ndarray, search_kernel: Callable[..., None] | None = None
+    ) -> np.ndarray:
         """Return the float32 coefficient of each key, or 0 if it is absent. `field_indices` has one per row."""
         if not len(self._keys):
             return np.zeros(keys.shape, np.float32)
         starts, first_buckets, shifts = self._directory
+        if search_kernel:
+            fields, rows = field_indices.ravel(), np.ascontiguousarray(np.atleast_2d(keys)).view("L")
+            values = np.empty(rows.shape, np.float32)
+            search_kernel(starts, first_buckets[fields], shifts[fields], self._keys, self._coefficients, rows, values)
+            return values.reshape(keys.shape)
         buckets = (keys >> shifts[field_indices]).view(np.int64) + first_buckets[field_indices]
         last_indices = (self._bounds[field_indices + 1] - 1).repeat(keys.shape[-1])
         indices = starts.take(buckets.ravel(), mode="clip").astype(np.int64)

@@ -60,15 +60,34 @@ def load_kernels(library: str = "dense") -> dict[tuple[str, str], Any]:
         return _load_engine(library)[1]
 
 
+def load_cached_kernels(library: str) -> bool:
+    """Load `library` and return True, unless it needs compiling, llvmlite is absent, or the system forbids a JIT."""
+    try:
+        from llvmlite import binding
+
+        if _read_cache(_find_cache_path(library)) is None:
+            return False
+        binding.check_jit_execution()
+    except (ImportError, OSError):
+        return False
+    return bool(load_kernels(library))
+
+
+def _find_cache_path(library: str) -> Path:
+    from detnewton.numerics.compilation import create_target_machine, describe_processor
+
+    return _get_cache_path(f"{create_target_machine().triple} {describe_processor()}", library)
+
+
 @cache
 def _load_engine(library: str) -> tuple[Any, dict[tuple[str, str], Any]]:
     """Return the engine, which owns the machine code, and the functions. A replica never needs these imports."""
     from llvmlite import binding
 
-    from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
+    from detnewton.numerics.compilation import compile_kernels, create_target_machine
 
     machine, signatures = create_target_machine(), LIBRARIES[library]
-    path = _get_cache_path(f"{machine.triple} {describe_processor()}", library)
+    path = _find_cache_path(library)
     if (content := _read_cache(path)) is not None:
         object_files = msgspec.msgpack.decode(content, type=list[bytes])
     else:

@@ -15,6 +15,7 @@ from detnewton.ids.keys import (
     mix_bits,
 )
 from detnewton.numerics.kernels import compile_kernel
+from detnewton.numerics.parquet.memory_access import load_value
 
 for _function in mix_bits, absorb_word, classify_text, compute_integer_key, compute_text_key:
     register_jitable(forceinline=True, error_model="numpy")(_function)
@@ -28,21 +29,27 @@ def hash_text(content: np.ndarray, start: int, stop: int) -> tuple[np.uint64, bo
     if stop <= start:
         return np.uint64(0), False
     state = classes = magnitude = np.uint64(0)
-    for word_start in range(start, stop, 8):
-        word = np.uint64(0)
-        for position in range(min(word_start + 8, stop) - 1, word_start - 1, -1):
-            word = (word << np.uint64(8)) | content[np.uint64(position)]
-        state = absorb_word(state, word)
-    prefix = np.uint64(content[start] == 45)
     first = start + int(content[start] == 45)
-    for position in range(first, stop):
-        classes |= _BYTE_CLASSES[content[np.uint64(position)]]
-        magnitude = magnitude * np.uint64(10) + np.uint64(content[np.uint64(position)] & 15)
+    for word_start in range(start, stop, 8):
+        word = word_classes = np.uint64(0)
+        mask = ~np.uint64(0) >> np.uint64(8 * max(word_start + 8 - stop, 0))
+        if word_start + 8 <= len(content):
+            word = load_value(np.int64(content.ctypes.data) + word_start, np.uint64) & mask
+        else:
+            for position in range(stop - 1, word_start - 1, -1):
+                word = (word << np.uint64(8)) | content[np.uint64(position)]
+        for shift in range(0, 64, 8):
+            word_classes |= np.uint64(_BYTE_CLASSES[(word >> np.uint64(shift)) & np.uint64(255)]) << np.uint64(shift)
+        classes |= (word_classes & mask) >> np.uint64(8 * (word_start < first))
+        state = absorb_word(state, word)
     first_byte = content[min(first, stop - 1)]
     is_integer, has_zero, is_irregular = classify_text(classes, stop - first, first_byte, content[stop - 1])
-    prefix += np.uint64((stop - first == MAX_DIGIT_COUNT) * (first_byte & 15) * 2)
-    key = compute_integer_key(magnitude, prefix) if is_integer else compute_text_key(state, np.uint64(has_zero))
-    return key, is_irregular
+    if not is_integer:
+        return compute_text_key(state, np.uint64(has_zero)), is_irregular
+    for position in range(first, stop):
+        magnitude = magnitude * np.uint64(10) + np.uint64(content[np.uint64(position)] & 15)
+    prefix = np.uint64(first - start) + np.uint64((stop - first == MAX_DIGIT_COUNT) * (first_byte & 15) * 2)
+    return compute_integer_key(magnitude, prefix), is_irregular
 
 
 @compile_kernel()

@@ -11,7 +11,7 @@ from detnewton.numerics.intrinsics import cast_address
 from detnewton.numerics.kernels import compile_kernel
 from detnewton.numerics.parquet.checksum import EXTRA_SCRATCH_BYTES
 from detnewton.numerics.parquet.fields import STACK_SHAPE, Job, PageEncoding, PhysicalType
-from detnewton.numerics.parquet.memory_access import load_byte, load_item, load_value
+from detnewton.numerics.parquet.memory_access import copy_bytes, load_byte, load_item, load_value
 from detnewton.numerics.parquet.pages import HEADER_FIELD_COUNT, fill_values, read_page_header, unpack_page
 
 _PARSER_BYTES = 8 * (HEADER_FIELD_COUNT + STACK_SHAPE[0] * STACK_SHAPE[1])
@@ -23,7 +23,7 @@ def decode_id_chunks(
 ) -> None:
     """Decode the consecutive rows of `jobs`, so that row `i` has `keys[indices[i]]`. Only `keys[0]` is `NULL_KEY`.
 
-    `count` receives the number of keys, which exceeds the row count by at most 1, or 0 if a chunk is refused.
+    `count` receives the number of keys, at most `2 * len(indices) + 1`, or 0 if a chunk is refused.
     `scratch` has 4 rows, whose length is at least 2 and limits the values of a page.
     """
     key_count, row, keys[0] = np.int64(1), 0, 0
@@ -46,6 +46,7 @@ def _decode_chunk(
     sequence, dictionary_indices, levels, codes = words[0], words[1], words[2], words[3]
     address, sequence[0], sequence[1] = job[Job.SOURCE_ADDRESS.value], 0, 1
     end, row, dictionary_count = address + job[Job.BYTE_COUNT.value], 0, 0
+    selected_count, is_lazy = job[Job.STOP_ROW.value] - job[Job.START_ROW.value], True
     while row < job[Job.ROW_COUNT.value]:
         is_dictionary, count, encoding, body, address = read_page_header(address, end, capacity, headers, stack)
         if address > end or not 0 <= count <= scratch.shape[1] or (is_dictionary and (row > 0 or dictionary_count > 0)):
@@ -61,33 +62,35 @@ def _decode_chunk(
         if level_start and not _decode_runs(level_start, level_end, 1, sequence[:2], levels[:count]):
             return 0
         value_count = _count_values(levels, count)
-        if encoding == PageEncoding.PLAIN.value or (is_dictionary and encoding == PageEncoding.PLAIN_DICTIONARY.value):
-            page_keys = scratch[0 if is_dictionary else 1][:value_count]
-            if not _hash_values(job[Job.PHYSICAL_TYPE.value], values, page_end, page_keys):
+        is_plain = encoding == PageEncoding.PLAIN.value
+        if is_dictionary:
+            is_plain |= encoding == PageEncoding.PLAIN_DICTIONARY.value
+            if not (is_plain and _hash_values(job[Job.PHYSICAL_TYPE.value], values, page_end, scratch[0][:count])):
                 return 0
-            if is_dictionary:
-                dictionary_count = count
-                for index in range(count):
-                    sequence[index], dictionary_indices[index] = index, 0
-                continue
-            is_plain = True
-        else:
-            if is_dictionary or encoding not in (
-                PageEncoding.PLAIN_DICTIONARY.value,
-                PageEncoding.RLE_DICTIONARY.value,
-            ):
-                return 0
-            if not _decode_runs(
-                values + 1, page_end, load_byte(values), sequence[:dictionary_count], codes[:value_count]
-            ):
-                return 0
-            is_plain = False
+            # A slice of the rows uses few entries, so each is appended at its first use.
+            dictionary_count, is_lazy = count, not count <= job[Job.ROW_COUNT.value] == selected_count
+            for index in range(count):
+                sequence[index], dictionary_indices[index] = index, 0
+            if not is_lazy:
+                key_count = _append_keys(scratch[0], dictionary_indices[:count], keys, key_count)
+            continue
         first, last = _count_values(levels, start), _count_values(levels, stop)
         if is_plain:
+            if not _hash_values(job[Job.PHYSICAL_TYPE.value], values, page_end, scratch[1][:value_count]):
+                return 0
             key_count = _append_keys(scratch[1][first:last], codes[first:last], keys, key_count)
+        elif encoding in (PageEncoding.PLAIN_DICTIONARY.value, PageEncoding.RLE_DICTIONARY.value):
+            entries = (sequence if is_lazy else dictionary_indices)[:dictionary_count]
+            if not _decode_runs(values + 1, page_end, load_byte(values), entries, codes[:value_count]):
+                return 0
+            if is_lazy:
+                key_count = _append_used_keys(scratch[0], dictionary_indices, codes[first:last], keys, key_count)
         else:
-            key_count = _append_used_keys(scratch[0], dictionary_indices, codes[first:last], keys, key_count)
-        _insert_nulls(codes[first:], levels[start:stop], indices[target:])
+            return 0
+        if value_count == count:
+            copy_bytes(indices[target:].ctypes.data, codes[first:].ctypes.data, 4 * (stop - start))
+        else:
+            _insert_nulls(codes[first:], levels[start:stop], indices[target:])
     return key_count if address == end and row == job[Job.ROW_COUNT.value] else 0
 
 

@@ -46,6 +46,7 @@ ID_KERNELS = {
     },
     "hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
     "page_kernels": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
+    "search_kernels": {"search_keys": "I1 l1 L1 L1 f1 L2 f2"},
     "key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",
         "find_keys": "L1 I1 L1 I1",
