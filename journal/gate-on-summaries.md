@@ -40,4 +40,11 @@ the judged snapshots need it: case 1 now reads 25 hours.
 
 ## Results
 
-RESULTS
+The same scripts, once each:
+
+| Case | Wrong decisions | Decided after a sampled check |
+|---|---|---|
+| Shuffled labels | 0 of 6 | 0 |
+| A model 2% worse | 0 of 16 | 10 |
+| A better model | 0 of 23 | 17 |
+| Copies | 12 of 12 rejected | 12 |
