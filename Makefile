@@ -23,7 +23,7 @@ demo: $(RUNTIME) $(ETCD)
 
 test: export PATH := $(CURDIR)/.tools/bin:$(PATH)
 test: setup
-	$(BIN)/python -m pytest --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
+	$(BIN)/python -m pytest --numprocesses $(TEST_PROCESSES) --maxprocesses 24 --dist worksteal $(PYTEST_OPTIONS)
 
 faults: setup
 	$(BIN)/python -m tests.faults.long_run $(FAULT_OPTIONS)

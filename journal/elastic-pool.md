@@ -55,6 +55,16 @@ seeds 1 to 3, alternately before and after. Ten workers share 4 cores. Signals c
 
 Backups already handled a tenth. After SIGTERM, the successors finish their preloads beyond the publication: 0.44 further reads.
 
+## With smaller splits and the pilot's order
+
+All three were found by the simulation.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Joining workers read 1.06 times the data | The first idle worker got the recalls, and those that were idle 20 ms later started backups | A responsive primary gets no backup while a recall is pending |
+| With two copies, a cut-off worker cost 1.56 to 1.59 times the undisturbed time | The interleaved order of the queue | Splits with several copies keep the path order, so their pilot gets no cross-section in time |
+| The simulation of 73 GB for each worker took over 300 s | About 290 splits of 256 MiB for each worker, which every report scans | A share has about 64 splits at most |
+
 ## What remains
 
 - SIGTERM is cheap here because the retrain ends within the notice. Otherwise the survivors must read all that the others held,

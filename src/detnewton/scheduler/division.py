@@ -13,6 +13,8 @@ _EFFICIENT_BYTES = 64 * 2**20
 """A split of this size amortises its fixed costs. Smaller ones serve only the balance."""
 _MAX_TARGET_BYTES = 256 * 2**20
 """The last split of a load has no parallelism, and this size takes under 3 s at 100 MB/s."""
+_MAX_SPLITS_PER_WORKER = 64
+"""Overrides `_MAX_TARGET_BYTES`, because each allocation and progress report lists all splits of its worker."""
 _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.2
 _SIZE_TOLERANCE = 0.01
@@ -33,7 +35,8 @@ class Division(NamedTuple):
         """Return a split's size. It is a power of 2, so that a new leader mostly finds the splits that are cached."""
         share = self.share_byte_count
         target = max(share / _SPLITS_PER_WORKER, min(_EFFICIENT_BYTES, 2 * share / _SPLITS_PER_WORKER), 1.0)
-        return target if math.isinf(target) else min(math.exp2(round(math.log2(target))), _MAX_TARGET_BYTES)
+        target = min(target, max(_MAX_TARGET_BYTES, share / _MAX_SPLITS_PER_WORKER))
+        return target if math.isinf(target) else math.exp2(round(math.log2(target)))
 
     def compute_pack_limit(self) -> float:
         """Return the largest size of a packed split. A file of over half this size is never packed."""

@@ -505,6 +505,8 @@ class Scheduler:
         A primary that is only a little late, for example by streaming, gets backups only of its unfinished splits.
         A worker that cannot keep a split backs it up only for a slow or unresponsive primary.
         """
+        if primary.recalls and primary.is_responsive:
+            return  # Its next report releases splits, and idle workers can then take more without a second read.
         is_urgent = primary.is_far_behind or not primary.is_responsive
         may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
         byte_budget = math.inf if is_urgent else primary.outstanding_byte_count

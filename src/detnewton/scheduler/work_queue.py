@@ -33,8 +33,12 @@ class WorkQueue:
         """They are dealt so that each worker gets a cross-section of the paths, and all workers start with one.
 
         First come those without a second copy, and those of twice the median size or a quarter of a worker's share.
+        Splits with several copies stay in path order, in which `_rank_backlog` balances their readers.
         """
-        if not (indices := _interleave_splits(sorted(indices), len(self._workers))[::-1]):
+        single, replicated = list[int](), list[int]()
+        for index in sorted(indices):
+            (replicated if len(self._readers.get_volumes(index)) > 1 else single).append(index)
+        if not (indices := (_interleave_splits(single, len(self._workers)) + replicated)[::-1]):
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.is_queued[indices] = True

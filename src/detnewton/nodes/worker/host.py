@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache, partial
 
+import msgspec
 from msgspec.structs import replace
 
 from detnewton.data.fingerprint_cache import FingerprintCache
@@ -147,7 +148,10 @@ class SplitHost:
         if request.holds_rows or not request.task:
             self._pipeline.set_policy(MemoryPolicy.HOLD if request.holds_rows else MemoryPolicy.STREAM)
             return
-        task = decode_value(request.task, RoundTask)
+        try:
+            task = decode_value(request.task, RoundTask)
+        except msgspec.DecodeError:
+            return  # `_run_part` gets the same error, and reports it as a failure of its splits.
         frame = task.frame or task.summary_query.frame if task.summary_query else None
         build = partial(build_anchor, task.candidates[0], frame, reference_blob) if frame and reference_blob else None
         self._pipeline.set_policy(_POLICIES[task.row_source], build)
