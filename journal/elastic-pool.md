@@ -78,3 +78,6 @@ All three were found by the simulation.
   a disconnected worker.
 - `test_new_process_of_a_worker_adds_no_second_step_to_the_round` kept a killed worker's splits with it by holding all backups.
   Successors now took them, so the new process had nothing to send. It holds every part of the other workers instead, and asserts the same.
+- `test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain` required at least one backup, which successors have replaced. It now
+  requires that every split of the killed site reaches a survivor in the interrupted round.
+- `test_categories_of_a_stale_copy_do_not_reach_the_encoding` stops its first worker with SIGINT, which exits at once as SIGTERM did.

@@ -297,7 +297,7 @@ SLOW_RESTART = expect_exceeded_limit("a restarted worker has neither cached rows
 
 
 @pytest.mark.parametrize(
-    "first_seed", [pytest.param(seed, marks=SLOW_RESTART if seed in (0, 12, 20) else ()) for seed in range(0, 32, 4)]
+    "first_seed", [pytest.param(seed, marks=SLOW_RESTART if seed in (12, 20) else ()) for seed in range(0, 32, 4)]
 )
 def test_a_retrain_ends_within_two_warm_times_of_its_last_fault_even_after_a_restart(first_seed):
     check_limit(max(trial.warm_ratio for trial in run_trials(first_seed, 4, worker_count=8)), 2)
