@@ -57,12 +57,13 @@ Backups already handled a tenth. After SIGTERM, the successors finish their prel
 
 ## With smaller splits and the pilot's order
 
-All three were found by the simulation.
+All four were found by the simulation.
 
 | Failure | Cause | Fix |
 |---|---|---|
 | Joining workers read 1.06 times the data | The first idle worker got the recalls, and those that were idle 20 ms later started backups | A responsive primary gets no backup while a recall is pending |
 | With two copies, a cut-off worker cost 1.56 to 1.59 times the undisturbed time | The interleaved order of the queue | Splits with several copies keep the path order, so their pilot gets no cross-section in time |
+| A worker that is 20 times slower cost 1.5003 times the undisturbed time | It kept its last split, of which less than the whole was outstanding | A slow primary's nearly finished split is backed up too |
 | The simulation of 73 GB for each worker took over 300 s | About 290 splits of 256 MiB for each worker, which every report scans | A share has about 64 splits at most |
 
 ## What remains
@@ -79,5 +80,5 @@ All three were found by the simulation.
 - `test_new_process_of_a_worker_adds_no_second_step_to_the_round` kept a killed worker's splits with it by holding all backups.
   Successors now took them, so the new process had nothing to send. It holds every part of the other workers instead, and asserts the same.
 - `test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain` required at least one backup, which successors have replaced. It now
-  requires that every split of the killed site reaches a survivor in the interrupted round.
+  requires that every split of the killed site is sent by a survivor in the interrupted round.
 - `test_categories_of_a_stale_copy_do_not_reach_the_encoding` stops its first worker with SIGINT, which exits at once as SIGTERM did.

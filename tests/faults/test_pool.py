@@ -211,14 +211,14 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
             async with faults.kill_nodes(trial.cluster, site_workers):
                 await trial.clients.wait_for_retrain(retrain_id)
 
-        def collect_splits(workers, round_number):
-            tags = [tag for tag in trial.history.layout_ids if tag[:2] == (retrain_id, round_number)]
-            return {task.split_index for w in workers for tag in tags for task in trial.history.list_tasks(w, tag)}
+        def collect_sent_splits(workers, round_number):
+            parts = (part for worker in workers for part in trial.history.list_submissions(worker, retrain_id))
+            return {index for part in parts if part["tag"][1] == round_number for index in part["splits"]}
 
         # A disconnected worker's splits go to successors, so no backup needs to start.
         survivors = trial.cluster.workers.keys() - site_workers
-        lost_splits = collect_splits(site_workers, 2) - collect_splits(survivors, 2)
-        assert lost_splits and lost_splits <= collect_splits(survivors, 3)
+        lost_splits = collect_sent_splits(site_workers, 2) - collect_sent_splits(survivors, 2)
+        assert lost_splits and lost_splits <= collect_sent_splits(survivors, 3)
 
     counts = run_passing_trial(tmp_path, kill_site, has_pool=True).findings.counts
     assert counts["published models"] > 0 == counts["published models with missing shards"]

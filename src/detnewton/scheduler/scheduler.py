@@ -509,7 +509,7 @@ class Scheduler:
             return  # Its next report releases splits, and idle workers can then take more without a second read.
         is_urgent = primary.is_far_behind or not primary.is_responsive
         may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
-        byte_budget = math.inf if is_urgent else primary.outstanding_byte_count
+        byte_budget = math.inf if is_urgent or primary.is_slow else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
         for index in (index for index in reversed(primary.primaries) if self.is_uncovered[index] and slots):
             if (byte_budget := byte_budget - self._queue.byte_counts[index]) < 0:
