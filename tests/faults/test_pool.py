@@ -212,8 +212,9 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
                 await trial.clients.wait_for_retrain(retrain_id)
 
         def collect_sent_splits(workers, round_number):
-            parts = (part for worker in workers for part in trial.history.list_submissions(worker, retrain_id))
-            return {index for part in parts if part["tag"][1] == round_number for index in part["splits"]}
+            messages = (item for worker in workers for item in trial.history.list_submissions(worker, retrain_id))
+            parts = (part for message in messages if message["tag"][1] == round_number for part in message["parts"])
+            return {index for splits, *_ in parts for index in splits}
 
         # A disconnected worker's splits go to successors, so no backup needs to start.
         survivors = trial.cluster.workers.keys() - site_workers
