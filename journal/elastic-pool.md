@@ -55,6 +55,17 @@ seeds 1 to 3, alternately before and after. Ten workers share 4 cores. Signals c
 
 Backups already handled a tenth. After SIGTERM, the successors finish their preloads beyond the publication: 0.44 further reads.
 
+## With smaller splits and the pilot's order
+
+All four were found by the simulation.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Joining workers read 1.06 times the data | The first idle worker got the recalls, and those that were idle 20 ms later started backups | A responsive primary gets no backup while a recall is pending |
+| With two copies, a cut-off worker cost 1.56 to 1.59 times the undisturbed time | The interleaved order of the queue | Splits with several copies keep the path order, so their pilot gets no cross-section in time |
+| A worker that is 20 times slower cost 1.5003 times the undisturbed time | It kept its last split, of which less than the whole was outstanding | A slow primary's nearly finished split is backed up too |
+| The simulation of 73 GB for each worker took over 300 s | About 290 splits of 256 MiB for each worker, which every report scans | A share has about 64 splits at most |
+
 ## What remains
 
 - SIGTERM is cheap here because the retrain ends within the notice. Otherwise the survivors must read all that the others held,
@@ -68,3 +79,6 @@ Backups already handled a tenth. After SIGTERM, the successors finish their prel
   a disconnected worker.
 - `test_new_process_of_a_worker_adds_no_second_step_to_the_round` kept a killed worker's splits with it by holding all backups.
   Successors now took them, so the new process had nothing to send. It holds every part of the other workers instead, and asserts the same.
+- `test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain` required at least one backup, which successors have replaced. It now
+  requires that every split of the killed site is sent by a survivor in the interrupted round.
+- `test_categories_of_a_stale_copy_do_not_reach_the_encoding` stops its first worker with SIGINT, which exits at once as SIGTERM did.

@@ -211,4 +211,15 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
             async with faults.kill_nodes(trial.cluster, site_workers):
                 await trial.clients.wait_for_retrain(retrain_id)
 
-    run_complete_trial(tmp_path, kill_site)
+        def collect_sent_splits(workers, round_number):
+            messages = (item for worker in workers for item in trial.history.list_submissions(worker, retrain_id))
+            parts = (part for message in messages if message["tag"][1] == round_number for part in message["parts"])
+            return {index for splits, *_ in parts for index in splits}
+
+        # A disconnected worker's splits go to successors, so no backup needs to start.
+        survivors = trial.cluster.workers.keys() - site_workers
+        lost_splits = collect_sent_splits(site_workers, 2) - collect_sent_splits(survivors, 2)
+        assert lost_splits and lost_splits <= collect_sent_splits(survivors, 3)
+
+    counts = run_passing_trial(tmp_path, kill_site, has_pool=True).findings.counts
+    assert counts["published models"] > 0 == counts["published models with missing shards"]
