@@ -90,6 +90,8 @@ class Segment:
     """Those whose columns the file has."""
     list_length: float = 0.0
     """The mean count of a row's entries in `plan.list_names`."""
+    is_continued: bool = False
+    """The next segment is a slice of the same span."""
 
     @property
     def rows(self) -> range:

@@ -173,7 +173,7 @@ class ReadAhead:
     def open_input(self, start: int = 0) -> pa.NativeFile:
         """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
         self._skip_requests(start)
-        return pa.PythonFile(_Input(self), "r")
+        return pa.PythonFile(PrefixInput(self.file.size, self.read_prefix), "r")
 
     def read_prefix(self, start: int, stop: int) -> memoryview:
         """Return a non-empty prefix of the range."""
@@ -281,16 +281,17 @@ class PositionedInput(io.RawIOBase):
         return content
 
 
-class _Input(PositionedInput):
-    def __init__(self, read_ahead: ReadAhead) -> None:
-        super().__init__(read_ahead.file.size)
-        self._read_ahead = read_ahead
+class PrefixInput(PositionedInput):
+    def __init__(self, size: int, read_prefix: Callable[[int, int], memoryview]) -> None:
+        """`read_prefix` returns a non-empty prefix of a range."""
+        super().__init__(size)
+        self._read_prefix = read_prefix
 
     def read_range(self, start: int, stop: int) -> memoryview:
-        """Only a range that spans several responses is copied."""
+        """Only a range that takes several prefixes is copied."""
         parts = []
         while start < stop:
-            parts.append(self._read_ahead.read_prefix(start, stop))
+            parts.append(self._read_prefix(start, stop))
             start += len(parts[-1])
         if len(parts) <= 1:
             return parts[0] if parts else memoryview(b"")

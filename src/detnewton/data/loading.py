@@ -328,7 +328,7 @@ class SplitReader:
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
 
     def read_chunks(self, max_byte_count: int) -> Iterator[Chunk]:
-        """Yield the chunks in order. A row group above `max_byte_count` is read again for each of its chunks."""
+        """Yield the chunks in order. A row group above `max_byte_count` is divided among several."""
         first_row = None
         for segments in self._group_segments(max_byte_count):
             first_row = segments[0].span.first_row if first_row is None else first_row
@@ -348,7 +348,8 @@ class SplitReader:
         group: list[Segment] = []
         row_count = byte_count = 0
         for segment in self._read_segments(max_byte_count):
-            if group and byte_count + segment.peak_byte_count > max_byte_count:
+            is_too_large = byte_count + segment.peak_byte_count > max_byte_count
+            if group and (is_too_large or (segment.is_continued and not group[-1].is_continued)):
                 yield group
                 group, row_count, byte_count = [], 0, 0
             group.append(segment)
@@ -408,7 +409,8 @@ class SplitReader:
                     count = math.ceil(segment.peak_byte_count / max_byte_count)
                     bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
                     for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
-                        yield replace(segment, span=part, corrections=corrections)
+                        is_continued = part.first_row + part.row_count < segment.rows.stop
+                        yield replace(segment, span=part, corrections=corrections, is_continued=is_continued)
 
     def load_chunk(
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]

@@ -12,8 +12,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.data_file import DataFile, LocalInput
+from detnewton.data.data_file import DataFile
 from detnewton.data.downloads import ByteRange
+from detnewton.data.span_input import SpanInput
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
 
@@ -178,7 +179,7 @@ class SpanPages:
     layout: ParquetLayout
     row_groups: list[int]
     first_row: int
-    open_input: Callable[[], pa.NativeFile]
+    input: SpanInput
     names: list[str]
     """The stored columns that may be read."""
 
@@ -208,9 +209,7 @@ class SpanPages:
         is_merged = starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], max_gap)
         bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
         starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
-        file = self.layout.file
-        with file.open_local_input() if file.is_local else self.open_input() as source:
-            buffers = list(map(self._read_range, itertools.repeat(source), starts.tolist(), stops.tolist()))
+        buffers = self.input.read_ranges(list(zip(starts.tolist(), stops.tolist(), strict=True)))
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
 
@@ -250,22 +249,12 @@ class SpanPages:
         self, name: str, row_count: int, **options: object
     ) -> Iterator[tuple[pq.ParquetReader, pa.Array]]:
         metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
-        with self.open_input() as source:
+        with self.input.open_input() as source:
             reader = pq.ParquetReader()
             options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
             reader.open(source, metadata=metadata, **options)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
                 yield reader, batch.column(name)
-
-    def _read_range(self, source: pa.NativeFile | LocalInput, start: int, stop: int) -> pa.Buffer:
-        if isinstance(source, LocalInput):
-            buffer = pa.py_buffer(source.read_range(start, stop))
-        else:
-            source.seek(start)
-            buffer = source.read_buffer(stop - start)
-        if len(buffer) != stop - start:
-            raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")
-        return buffer
 
 
 def _count_batch_bytes(size: float, cell_count: float) -> float:

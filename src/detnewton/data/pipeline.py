@@ -10,7 +10,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -18,11 +18,11 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key, trim_heap
-from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
+from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, Segment, summarize_split
 from detnewton.data.columns import get_role_columns
 from detnewton.data.compaction import Compactor
-from detnewton.data.downloads import READ_AHEAD_BYTES
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data.downloads import READ_AHEAD_BYTES, plan_requests
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
 from detnewton.data.matrix_memory import (
     MAX_MATRIX_SHARE,
@@ -65,6 +65,8 @@ _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
 _MAX_LOADING_SHARE = 1 / 5
 """Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
+_MAX_RETAINED_SHARE = 3 / 4
+"""Of a chunk's maximum size: the stored bytes that are kept between the chunks of a row group."""
 _DEFAULT_MEMORY_RATIO = 1.5
 _STALLED_PARSER_SHARE = 0.75
 """As `PARSER_SHARE`, with the stalled reads. They keep their buffers, because all of them may resume at once."""
@@ -104,6 +106,8 @@ class _Load:
     """For the rows of the chunk that it is decoding."""
     buffer_byte_count: int = 0
     """For decoding that chunk."""
+    retained_byte_count: int = 0
+    """For the column chunks of that chunk's row group, which its other chunks decode too."""
     unprobed_byte_count: int = 0
     """What that chunk reserves, if it reads local Parquet pages that were neither probed nor read before."""
     needs_memory: bool = False
@@ -533,6 +537,10 @@ class SplitPipeline:
         chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads.values()) * self._needs_chunk_probes()
         return [*reads, (self._other_buffer_byte_count + chunk_byte_count, True)]
 
+    def _needs_probe(self, byte_count: int) -> bool:
+        reads = self._list_unprobed_reads()
+        return self._needs_chunk_probes() and needs_full_probe(byte_count, reads, self._row_capacity)
+
     def _needs_chunk_probes(self) -> bool:
         """Summaries can make room for hung chunks, so their one read is not doubled by probes until a load has hung."""
         return self._compactor is None or any(load.is_stalled for load in self._loads.values())
@@ -549,13 +557,18 @@ class SplitPipeline:
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
                 self._cache.reserve_bytes(0, 0)  # The evicted rows' pages would remain as spare ones beside a batch.
-        for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
-            chunk_count += 1
-            with self._condition:
-                cached.estimated_row_count = reader.estimated_row_count
-                is_needed = load.get_owner().needs_chunk(index)
-            if is_needed:
-                self._load_chunk(load, reader, index, chunk)
+        with ExitStack() as row_group_stack:
+            for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
+                chunk_count += 1
+                with self._condition:
+                    cached.estimated_row_count = reader.estimated_row_count
+                    is_needed = load.get_owner().needs_chunk(index)
+                if is_needed and chunk.segments[-1].is_continued and not load.retained_byte_count:
+                    self._retain_row_group(load, reader.source, index, chunk.segments[-1], row_group_stack)
+                if is_needed:
+                    self._load_chunk(load, reader, index, chunk)
+                if not chunk.segments[-1].is_continued:
+                    row_group_stack.close()
         if cached.summary is None:
             reader.source.verify_reads(partial(self._record_progress, load, 0, 0.0))
         with self._condition:
@@ -570,6 +583,52 @@ class SplitPipeline:
                 file_byte_count = sum(split.source.split.byte_count for split in loaded)
                 self._memory_ratio = sum(chunk.byte_count for chunk in chunks) / file_byte_count
                 self._rows_per_byte = sum(chunk.row_count for chunk in chunks) / file_byte_count
+
+    def _retain_row_group(
+        self, load: _Load, source: SplitSource, index: int, segment: Segment, stack: ExitStack
+    ) -> None:
+        """Keep the column chunks of chunk `index` until `stack` is closed, unless they have no memory."""
+        if (pages := segment.span.pages) is None or source.response_byte_count >= source.split.byte_count:
+            return
+        ranges = [item for item in pages.list_chunk_ranges() if 0 <= item[0] < item[1] <= pages.layout.file.size]
+        ranges = plan_requests(ranges, gap_share=0)
+        byte_count = sum(stop - start for start, stop in ranges)
+        if not 0 < byte_count <= _MAX_RETAINED_SHARE * load.cached.max_chunk_bytes:
+            return
+
+        def has_memory(loads: Iterable[_Load]) -> bool:
+            reads = [(other.retained_byte_count, False) for other in loads]
+            return has_parser_memory(byte_count, reads, self._cache.memory_limit)
+
+        with self._condition:
+            load.needs_memory = True
+            self._condition.notify_all()
+            # A stalled load may never release its bytes, and one of a lower priority may wait for this one.
+            while not has_memory(o for o in self._list_competing_loads(load.get_owner()) if not o.is_stalled):
+                self._condition.wait(_DEADLOCK_TIMEOUT_SECONDS)
+            load.needs_memory, load.progress_time = False, time.monotonic()
+            if not has_memory(self._loads.values()):
+                return
+            load.retained_byte_count = byte_count
+            self._cache.reserve_bytes(0, byte_count)
+            stack.callback(self._release_row_group, load)
+            self._wait_for_memory(load, 0, 0)
+            self._cache.reserve_bytes(0, 0)
+            is_first_read = source.files[0].is_local and index >= len(load.cached.chunk_summaries)
+            needs_probe = is_first_read and self._needs_probe(byte_count)
+            load.unprobed_byte_count = byte_count if is_first_read and not needs_probe else 0
+        report_progress = partial(self._record_progress, load, 0, 0.0)
+        if needs_probe:
+            probe_pages(pages, report_progress)
+        stack.enter_context(pages.input.retain_ranges(ranges))
+        if is_first_read:  # As a probe would, this blocks before the chunk's memory is reserved.
+            with translate_read_errors(segment.context):
+                pages.input.fill_buffers(report_progress)
+
+    def _release_row_group(self, load: _Load) -> None:
+        with self._condition:
+            self._cache.release_bytes(load.retained_byte_count)
+            load.retained_byte_count = 0
 
     def _load_chunk(self, load: _Load, reader: SplitReader, index: int, chunk: Chunk) -> None:
         row_bytes = chunk.byte_count
@@ -586,8 +645,8 @@ class SplitPipeline:
             # A later slice of a row group reads the same pages as its first.
             spans = [item.span for item in chunk.segments if is_first_read]
             pages = [s.pages for s in spans if s.pages and (index == 0 or s.first_row == s.pages.first_row)]
-            needs_probe = needs_full_probe(byte_count, self._list_unprobed_reads(), self._row_capacity)
-            needs_probe &= self._needs_chunk_probes()
+            pages = [item for item in pages if not item.input.is_retained]
+            needs_probe = self._needs_probe(byte_count)
             load.unprobed_byte_count = byte_count if pages and not needs_probe else 0
         for span_pages in pages if needs_probe else ():
             probe_pages(span_pages, partial(self._record_progress, load, 0, 0.0))
@@ -646,6 +705,7 @@ class SplitPipeline:
     def _compute_capacity(self, buffer_bytes: int) -> int:
         """Return the memory for rows beside the reads' buffers and `buffer_bytes`."""
         parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
+        parser_bytes += sum(other.retained_byte_count for other in self._loads.values())
         parser_bytes += sum(other.buffer_byte_count for other in self._loads.values() if other.is_stalled)
         return min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
 

@@ -28,7 +28,7 @@ _footer_locks: WeakValueDictionary[DataFile, threading.Lock] = WeakValueDictiona
 _footer_locks_lock = threading.Lock()
 
 
-class SpanInput(NamedTuple):
+class InputPlan(NamedTuple):
     """See `RowSpan` for the last two fields."""
 
     open_input: Callable[[], pa.NativeFile]
@@ -89,19 +89,19 @@ def _read_footer(file: DataFile) -> bytes:
     return download_range(file, file.size - footer_size, start) + tail
 
 
-def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list[str]) -> list[SpanInput]:
+def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list[str]) -> list[InputPlan]:
     """Return, for the row groups of each span, the input of the columns `names`."""
     file, tail = layout.file, layout.tail
     if file.is_local:
-        return [SpanInput(file.open_input)] * len(spans)
+        return [InputPlan(file.open_input)] * len(spans)
     if len(tail) == file.size:
-        return [SpanInput(partial(pa.BufferReader, tail), file.size)] * len(spans)
+        return [InputPlan(partial(pa.BufferReader, tail), file.size)] * len(spans)
     span_ranges = [layout.list_chunk_ranges(row_groups, names) or [(0, 0)] for row_groups in spans]
     chunk_ranges, page_hashes = list(itertools.chain(*span_ranges)), file.observer.page_hashes
     requested_ranges = page_hashes.expand_ranges(chunk_ranges) if page_hashes and names else ()
     read_ahead = ReadAhead(file, chunk_ranges, tail=tail, requested_ranges=requested_ranges)
     return [
-        SpanInput(
+        InputPlan(
             partial(read_ahead.open_input, start),
             read_ahead.count_buffer_bytes(start, stop),
             partial(read_ahead.receive_range, start, stop),

@@ -23,6 +23,7 @@ from detnewton.data.names import FileFormat
 from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
+from detnewton.data.span_input import SpanInput
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
     MAX_SPAN_BYTES,
@@ -283,8 +284,8 @@ def _open_parquet(file: DataFile) -> TableFile:
         }
         inputs = plan_inputs(layout, spans.values(), names)
         for (span, row_groups), (open_input, byte_count, receive) in zip(spans.items(), inputs, strict=True):
-            read = partial(read_columns, open_input, row_groups, len(span))
-            pages = SpanPages(layout, row_groups, span.start, open_input, names)
+            pages = SpanPages(layout, row_groups, span.start, SpanInput(file, open_input), names)
+            read = partial(read_columns, pages.input.open_input, row_groups, len(span))
             yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=byte_count, receive_bytes=receive)
 
     def select_rows(rows: range) -> TableFile:
