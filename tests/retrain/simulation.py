@@ -401,6 +401,7 @@ class Simulation:
                 if not process.has_session(self._machine.assignment):
                     process.stop()
                 self._connections[spec.name] = _Connection(process)
+                self._checker.record_connection(spec.name)
                 self._machine.members.connect_worker(process.identity, self.now)
                 for message in filter(
                     None, (self._machine.assignment, self._allocations.get(spec.name), self._request)
