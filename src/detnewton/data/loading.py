@@ -27,6 +27,7 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.fingerprint import read_missing_pages
 from detnewton.data.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.data.id_columns import count_list_entries
+from detnewton.data.id_pages import is_flat_id_type
 from detnewton.data.listing import measure_split
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.parquet_pages import may_have_large_pages
@@ -36,7 +37,7 @@ from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, SPAN_BYTES
 from detnewton.data.tables import TableFile, is_empty_file, open_stored_table, open_table
-from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.ids.block import IdBlock
@@ -44,7 +45,6 @@ from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.column_patterns import format_names
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
 from detnewton.objective.id_fields import divide_columns
@@ -563,5 +563,10 @@ def _plan_columns(
         },
         allows_missing=settings.missing is not None,
         id_names=id_names,
+        flat_id_names={
+            name: stored_name
+            for name in id_names
+            if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
+        },
         list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),
     )
