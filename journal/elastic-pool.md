@@ -68,3 +68,26 @@ Backups already handled a tenth. After SIGTERM, the successors finish their prel
   a disconnected worker.
 - `test_new_process_of_a_worker_adds_no_second_step_to_the_round` kept a killed worker's splits with it by holding all backups.
   Successors now took them, so the new process had nothing to send. It holds every part of the other workers instead, and asserts the same.
+
+A review found the new invariant weaker than the design. The checker now ties a release to its recall, attempt and connection, requires an idle
+successor for a disconnected worker, and checks preloads and the bound on recalls. `tests/retrain/test_invariants.py` has five defects that it detects.
+The scheduler violated none of these rules.
+
+## Backups raced with recalls
+
+After the deal was interleaved, eight joining workers read 1.063 times in simulation. The first idle worker started recalls. Those that became idle
+during that round trip got none, and started backups. No backup now starts while a responsive worker has an unanswered recall: 1.000 reads, and 25.8 s instead of 26.8.
+
+## At 16 times the memory
+
+`python -m benchmarks.single_read --rows 64000000 --layout shuffled --read-seconds 30 --cases warm kill terminate-half`, seeds 0 to 2, on 4 busy cores:
+
+| Case | Seconds | Reads |
+|---|---|---|
+| No event | 40.3, 38.5, 35.8 | 1.06, 1.03, 1.05 |
+| SIGKILL to a tenth | 46.0, 45.6, 41.2 | 1.10, 1.09, 1.09 |
+| SIGTERM to half | 137.6, 76.3, 137.4 | 2.47, 1.50, 2.62 |
+
+SIGTERM misses its target of 1.5x. The notice ends before the check, and the summaries leave with their workers. The survivors read that half again,
+which takes about 30 s on their links. Their sample is then half as large, and in two runs the check failed, which cost a full read at half the bandwidth.
+The remedy would be to send summaries to the successors. It was not built.

@@ -127,7 +127,7 @@ REPEATED_READS = expect_exceeded_limit("backups read over 1% of the data again, 
 @pytest.mark.parametrize(
     ("has_slow_new_pages", "seed"),
     [
-        pytest.param(*case, marks=() if case == (True, 0) else REPEATED_READS)
+        pytest.param(*case, marks=() if case in [(True, 0), (False, 1)] else REPEATED_READS)
         for case in itertools.product([False, True], range(3))
     ],
 )

@@ -1,0 +1,22 @@
+# A row group was read once for each of its chunks
+
+**Symptom.** Two workers of 200 MB read 16 million rows of 2 features 2.37 to 2.50 times. The row groups had 1,000,000 rows, about
+pyarrow's default, which take 58 MB. Row groups of 100,000 rows gave 1.0 to 1.1 reads.
+
+**Cause.** A row takes about 100 bytes more while it loads, so the row group exceeded a chunk's half of the limit and became two slices.
+Each slice read the whole column chunks. Until summaries started, the [probe](hung-parquet-files-block-healthy-files.md) read them a third time.
+
+| Option | Verdict |
+|---|---|
+| Larger chunks | Not built: narrow rows of a third of the limit need all of it while they load |
+| Read only a slice's pages | Not built: Arrow, which decodes labels and most codecs, cannot skip pages |
+| Retain the stored bytes, and shrink the slices by as much | Not built: Arrow decodes whole columns for each slice |
+| Retain the stored bytes between the slices | Chosen |
+
+**Rule.** A load reserves the column chunks of a sliced row group until its last slice, if they take at most 3/4 of a chunk's maximum
+size. Loads wait while these reservations would exceed a quarter of the limit together. They wait for no stalled load and none of a lower priority, and
+read each slice separately instead. The retained read precedes the chunk's reservation, so it replaces the probe.
+
+**Result**, one run of two retrains: 1.00 and 1.13 reads, and peaks of 321 and 333 MB, against 310 to 385 MB.
+
+**What remains.** The probe still reads an unsliced local chunk above a quarter of the limit twice, until summaries start. So it does with retained bytes above that quarter.
