@@ -108,6 +108,8 @@ class _Load:
     """For decoding that chunk."""
     retained_byte_count: int = 0
     """For the column chunks of that chunk's row group, which its other chunks decode too."""
+    retention: ExitStack = field(default_factory=ExitStack)
+    """Closing it releases those column chunks."""
     unprobed_byte_count: int = 0
     """What that chunk reserves, if it reads local Parquet pages that were neither probed nor read before."""
     needs_memory: bool = False
@@ -557,18 +559,18 @@ class SplitPipeline:
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
                 self._cache.reserve_bytes(0, 0)  # The evicted rows' pages would remain as spare ones beside a batch.
-        with ExitStack() as row_group_stack:
+        with load.retention:
             for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
                 chunk_count += 1
                 with self._condition:
                     cached.estimated_row_count = reader.estimated_row_count
                     is_needed = load.get_owner().needs_chunk(index)
                 if is_needed and chunk.segments[-1].is_continued and not load.retained_byte_count:
-                    self._retain_row_group(load, reader.source, index, chunk.segments[-1], row_group_stack)
+                    self._retain_row_group(load, reader.source, index, chunk.segments[-1])
                 if is_needed:
                     self._load_chunk(load, reader, index, chunk)
                 if not chunk.segments[-1].is_continued:
-                    row_group_stack.close()
+                    load.retention.close()
         if cached.summary is None:
             reader.source.verify_reads(partial(self._record_progress, load, 0, 0.0))
         with self._condition:
@@ -584,10 +586,8 @@ class SplitPipeline:
                 self._memory_ratio = sum(chunk.byte_count for chunk in chunks) / file_byte_count
                 self._rows_per_byte = sum(chunk.row_count for chunk in chunks) / file_byte_count
 
-    def _retain_row_group(
-        self, load: _Load, source: SplitSource, index: int, segment: Segment, stack: ExitStack
-    ) -> None:
-        """Keep the column chunks of chunk `index` until `stack` is closed, unless they have no memory."""
+    def _retain_row_group(self, load: _Load, source: SplitSource, index: int, segment: Segment) -> None:
+        """Keep the column chunks of chunk `index` until `load.retention` is closed, if they fit."""
         if (pages := segment.span.pages) is None or source.response_byte_count >= source.split.byte_count:
             return
         ranges = [item for item in pages.list_chunk_ranges() if 0 <= item[0] < item[1] <= pages.layout.file.size]
@@ -611,8 +611,10 @@ class SplitPipeline:
                 return
             load.retained_byte_count = byte_count
             self._cache.reserve_bytes(0, byte_count)
-            stack.callback(self._release_row_group, load)
+            load.retention.callback(self._release_row_group, load)
             self._wait_for_memory(load, 0, 0)
+            if not load.retained_byte_count:
+                return
             self._cache.reserve_bytes(0, 0)
             is_first_read = source.files[0].is_local and index >= len(load.cached.chunk_summaries)
             needs_probe = is_first_read and self._needs_probe(byte_count)
@@ -620,7 +622,7 @@ class SplitPipeline:
         report_progress = partial(self._record_progress, load, 0, 0.0)
         if needs_probe:
             probe_pages(pages, report_progress)
-        stack.enter_context(pages.input.retain_ranges(ranges))
+        load.retention.enter_context(pages.input.retain_ranges(ranges))
         if is_first_read:  # As a probe would, this blocks before the chunk's memory is reserved.
             with translate_read_errors(segment.context):
                 pages.input.fill_buffers(report_progress)
@@ -671,7 +673,13 @@ class SplitPipeline:
                     del result
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
-        evict_to_fit = partial(self._evict_to_fit, load, row_bytes, buffer_bytes)
+        def evict_to_fit() -> bool:
+            has_memory = self._evict_to_fit(load, row_bytes, buffer_bytes)
+            if has_memory or not (load.retained_byte_count and any(other.is_stalled for other in self._loads.values())):
+                return has_memory
+            load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
+            return evict_to_fit()
+
         load.needs_memory = True
         self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
