@@ -20,6 +20,6 @@ read each slice separately instead. The retained read precedes the chunk's reser
 **A failure.** In the first version, hung chunks, the retained bytes and a slice could exceed the limit together, and a healthy load waited forever.
 The hung-read tests found it. A load that lacks memory while another is stalled now releases its retained bytes.
 
-**Result**, one run of two retrains: 1.00 and 1.13 reads, and peaks of 321 and 333 MB, against 310 to 385 MB.
+**Result**, two runs: 1.00 reads cold, 1.13 and 1.19 warm, and peaks of 308 to 349 MB, against 310 to 385 MB.
 
 **What remains.** The probe still reads an unsliced local chunk above a quarter of the limit twice, until summaries start. So it does with retained bytes above that quarter.
