@@ -87,11 +87,6 @@ A review found the new invariant weaker than the design. The checker now ties a 
 successor for a disconnected worker, and checks preloads and the bound on recalls. `tests/retrain/test_invariants.py` has five defects that it detects.
 The scheduler violated none of these rules.
 
-## Backups raced with recalls
-
-After the deal was interleaved, eight joining workers read 1.063 times in simulation. The first idle worker started recalls. Those that became idle
-during that round trip got none, and started backups. No backup now starts while a responsive worker has an unanswered recall: 1.000 reads, and 25.8 s instead of 26.8.
-
 ## At 16 times the memory
 
 `python -m benchmarks.single_read --rows 64000000 --layout shuffled --read-seconds 30 --cases warm kill terminate-half`, seeds 0 to 2, on 4 busy cores:

@@ -268,8 +268,6 @@ class Scheduler:
         slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in self._list_idle_workers()})
         candidates: _Candidates = {}
         for worker in workers if allows_backups else ():
-            if worker.recalls and worker.is_responsive:
-                continue  # After its answer, the idle workers may get its splits by recalls, which repeat no read.
             if slots and worker.has_open_primaries and (cause := _find_cause(worker)):
                 self._back_up_worker(worker, cause, slots, candidates, now)
 
