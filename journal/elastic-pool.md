@@ -82,3 +82,21 @@ All four were found by the simulation.
 - `test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain` required at least one backup, which successors have replaced. It now
   requires that every split of the killed site is sent by a survivor in the interrupted round.
 - `test_categories_of_a_stale_copy_do_not_reach_the_encoding` stops its first worker with SIGINT, which exits at once as SIGTERM did.
+
+A review found the new invariant weaker than the design. The checker now ties a release to its recall, attempt and connection, requires an idle
+successor for a disconnected worker, and checks preloads and the bound on recalls. `tests/retrain/test_invariants.py` has five defects that it detects.
+The scheduler violated none of these rules.
+
+## At 16 times the memory
+
+`python -m benchmarks.single_read --rows 64000000 --layout shuffled --read-seconds 30 --cases warm kill terminate-half`, seeds 0 to 2, on 4 busy cores:
+
+| Case | Seconds | Reads |
+|---|---|---|
+| No event | 40.3, 38.5, 35.8 | 1.06, 1.03, 1.05 |
+| SIGKILL to a tenth | 46.0, 45.6, 41.2 | 1.10, 1.09, 1.09 |
+| SIGTERM to half | 137.6, 76.3, 137.4 | 2.47, 1.50, 2.62 |
+
+SIGTERM misses its target of 1.5x. The notice ends before the check, and the summaries leave with their workers. The survivors read that half again,
+which takes about 30 s on their links. Their sample is then half as large, and in two runs the check failed, which cost a full read at half the bandwidth.
+The remedy would be to send summaries to the successors. It was not built.
