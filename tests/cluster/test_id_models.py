@@ -3,12 +3,14 @@
 import json
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from scipy.special import expit
 
 from detnewton.client import NotFoundError
 from detnewton.errors import DetnewtonError
 from tests.support.commands import run_command
+from tests.support.id_rows import write_table
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
 
@@ -119,3 +121,21 @@ def test_gate_publishes_rare_ids_and_rejects_default_values_of_id_fields(tmp_pat
     assert {"hour-2", "hour-3", "hour-4"}.intersection(client.get_model().older_snapshots) == {"hour-2"}
     last = run_retrain(client, 6, window=2)  # `user` has no effect on the labels.
     assert run_audit(cluster.state_directory)["replayed_count"] == last.version
+
+
+@pytest.mark.parametrize(
+    "tag_count",
+    [8, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="ids that always co-occur are overcounted"))],
+)
+def test_gate_publishes_a_healthy_hour_with_correlated_ids(tag_count, tmp_path, start_cluster):
+    for hour in (1, 2):
+        columns, _ = build_columns(hour, 80_000)
+        users = np.random.default_rng((hour, 1)).integers(0, 10_000, (80_000, 1))
+        columns["tags"] = list(users * tag_count + np.arange(tag_count))
+        (directory := tmp_path / "data" / f"hour-{hour}").mkdir(parents=True)
+        write_table(pa.table(columns), directory / "shard.parquet")
+        (directory / "_SUCCESS").touch()
+    client = start_cluster(tmp_path / "data", "--workers", 1, "--ids", "ad,page,tags", replica_count=1).client
+
+    run_retrain(client, 1)
+    run_retrain(client, 2)

@@ -82,6 +82,10 @@ CASES = {
     "a sum of large columns": (add_columns(1.7e9 + SECONDS, COUNTS, 1.7e9 + SECONDS + COUNTS), {}),
     "one-hot columns of a field": (add_columns(*np.eye(8)[BASE.fields["region"]].T), {"l2": 1e-10}),
     "a rare indicator without clicks": (add_columns((np.arange(ROW_COUNT) < 12) & (BASE.labels == 0)), {"l2": 1e-9}),
+    "standardized one-hot columns and a rare indicator": (
+        add_columns(*np.eye(4)[BASE.fields["shop"] % 4].T, (np.arange(ROW_COUNT) < 3) & (BASE.labels == 0)),
+        {"standardize": True},
+    ),
     "a column separates the labels": (add_columns(BASE.labels), {}),
     "a valued vector": (add_vector(GENERATOR.normal(size=ROW_COUNT)), {}),
     "a vector with raw counts": (add_vector(COUNTS, SECONDS), {}),

@@ -38,6 +38,8 @@ _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
 _MIN_PREDICTED_DECREASE = 1e-28
 _MAX_WARM_LOSS_RATIO = 1.5
 """To the loss of the intercept alone."""
+_MAX_OVERCOUNT_SHARE = 1 / 3
+"""Of `count_effective_ids`, which ignores the correlations of unlinked ids. See journal/id-gate.md."""
 
 
 class IdStepRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -260,6 +262,8 @@ class _IdRound:
             gap_bound=self._gap_bound,
             scores=dense.accepted.scores if dense.accepted and self._gap_bound is not None else {},
             parameter_count=state.progress.parameter_count,
+            max_overcount_share=_MAX_OVERCOUNT_SHARE
+            * (1 - len(point) / max(state.progress.parameter_count, len(point))),
         )
         digests = sorted(set(state.list_vector_digests()).difference(self._parent.list_vector_digests()))
         vectors = {digest: self._store.added[digest] for digest in digests}

@@ -248,6 +248,7 @@ class _Judge:
             window=window,
             score_center=compute_score_center(state.moments),
             parameter_count=update.parameter_count,
+            max_overcount_share=update.max_overcount_share,
             served=served,
             shared_ages={age for age, key in enumerate(self._review.keys) if key in served_keys},
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,

@@ -41,6 +41,8 @@ class LossComparison:
     window: Losses
     score_center: float
     parameter_count: float
+    max_overcount_share: float = 0.0
+    """See `Convergence`."""
     served: ServedFit
     shared_ages: Collection[int]
     """The snapshots that the model in service was trained on too."""
@@ -109,7 +111,8 @@ class LossComparison:
         omission_noise = min(omitted, margin / _DEVIATION_COUNT)
         predicted -= min(count_noise / current_loss + omission_noise, MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
         predicted += extrapolation / current_loss
-        lower_bound, upper_bound = measured - margin, (1 + measured + margin) * intercept_ratio - 1
+        lower_bound = self._compute_lower_bound(window, current_loss)
+        upper_bound = (1 + measured + margin) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
         is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
         if not is_verified:
@@ -129,8 +132,14 @@ class LossComparison:
         parts = {age: values for age, values in self.sums.snapshots.items() if age in ages}
         if not parts or (losses := compute_losses(np.sum(list(parts.values()), axis=0))) is None:
             return -1.0
-        current_loss = self._estimate_current_loss(parts, losses)
-        return (losses.candidate + self.optimism) / current_loss - 1 - self._compute_margin(losses, current_loss)
+        return self._compute_lower_bound(losses, self._estimate_current_loss(parts, losses))
+
+    def _compute_lower_bound(self, losses: Losses, current_loss: float) -> float:
+        """An overcount of the parameters cancels as far as `current_loss` includes optimism too."""
+        assert losses.current is not None
+        overestimate = self.max_overcount_share * max(0.0, self.optimism - (current_loss - losses.current))
+        measured = (losses.candidate + self.optimism - overestimate) / current_loss - 1
+        return measured - self._compute_margin(losses, current_loss)
 
     def bound_worth(self) -> float:
         """Return the relative increase of the log-loss of the model in service if it had only the candidate's inputs.
