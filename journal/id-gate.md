@@ -35,6 +35,9 @@ cover the whole window, and cannot name a snapshot. So in each round that can co
 snapshot in a batch, and returns each field's mode and the moments of its margin term: 28 bytes a field. The rule for categorical columns
 judges them, with its exception for a column such as the hour of the day.
 
+The first version valued a field by its term's variance alone, and published a constant `ad` that cost 2%. The loss's gradient is not 0
+at a penalized optimum, so the worth now includes the first-order part, twice the field's penalty.
+
 ## A list in only some files
 
 The scalar files' sampled keys gave such a field a link, and the workers with lists failed an assertion. It now gets no link.

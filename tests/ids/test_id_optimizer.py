@@ -9,12 +9,16 @@ from scipy import sparse
 from detnewton.errors import AuditError, InputError, MissingClassError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.id_optimizer import update as update_module
+from detnewton.id_optimizer.field_sums import FieldSums
 from detnewton.id_optimizer.in_memory import InMemoryIdWorkers, run_id_rounds
 from detnewton.id_optimizer.replay import verify_id_step
 from detnewton.id_optimizer.start import restart_id_state
 from detnewton.id_optimizer.state import StepKind
 from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
+from detnewton.numerics.metrics import compute_entropy
+from detnewton.optimizer.column_modes import ColumnModes
+from detnewton.verdicts.default_values import build_id_profiles
 from tests.support.id_problems import (
     ExplicitObjective,
     build_field_matrix,
@@ -256,3 +260,18 @@ def test_a_nested_field_may_be_a_list_in_only_some_splits():
     *_, (update, _) = run_id_rounds(*create_problem_state(BASE), parts, 1)
     assert update.dense.failure is None
     assert update.dense.loss == pytest.approx(fit_problem(BASE).updates[-1].dense.loss, rel=1e-6)
+
+
+def test_the_parameter_count_includes_the_shrinkage_of_dense_columns():
+    assert fit_problem(BASE, l2=1e3, id_l2=1e3).updates[-1].dense.parameter_count == pytest.approx(1, abs=0.01)
+
+
+def test_the_gain_of_a_field_is_the_rise_of_the_loss_without_it():
+    fit = fit_problem(BASE)
+    id_l2, (keys, coefficients) = fit.updates[-1].state.id_l2, fit.ids["item"]
+    objective, reduced = ExplicitObjective(BASE, id_l2), fit._replace(ids=fit.ids | {"item": (keys, 0 * coefficients)})
+    loss, reduced_loss = (objective.compute_loss(objective.convert_fit(item)) for item in (fit, reduced))
+    terms = np.bincount(keys.astype(int), coefficients)[BASE.fields["item"]]
+    sums = FieldSums(ColumnModes(1.0, ROW_COUNT, np.array([0, 1, 0.1])), np.array([terms.mean(), (terms**2).mean()]))
+    profiles = build_id_profiles(sums, {"item": id_l2 / 2 * coefficients @ coefficients}, BASE.labels.mean())
+    assert profiles.gains[0] * compute_entropy(BASE.labels.mean()) == pytest.approx(reduced_loss - loss, rel=0.1)

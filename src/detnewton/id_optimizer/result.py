@@ -18,3 +18,11 @@ def extract_id_coefficients(state: IdState, vectors: Vectors) -> dict[str, Field
         name: FieldCoefficients(keys[ids], coefficients[ids])
         for name, ids in zip(state.field_names, ranges, strict=True)
     }
+
+
+def compute_field_penalties(state: IdState, vectors: Vectors) -> dict[str, float]:
+    """Return each field's part of the penalty at the accepted point, by field name."""
+    return {
+        name: state.id_l2 / 2 * float(np.square(field.coefficients, dtype=np.float64).sum())
+        for name, field in extract_id_coefficients(state, vectors).items()
+    }

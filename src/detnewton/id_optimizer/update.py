@@ -68,6 +68,13 @@ def _choose_length(variance: float) -> float:
     return 1 / (1 + math.sqrt(variance))
 
 
+def _count_dense_parameters(state: IdState) -> float:
+    """Return the intercept plus each dense column's share of curvature in its penalized Hessian diagonal."""
+    assert state.dense.frame and state.dense.moments
+    curvatures = state.dense.frame.mean_curvature * state.dense.moments.variances
+    return 1 + float(np.nansum(1 / (1 + state.dense.frame.penalty.l2[:-1] / curvatures)))
+
+
 class _IdRound:
     def __init__(
         self, state: IdState, store: VectorStore, inputs: RoundInputs, sums: IdSums, thread_count: int
@@ -142,7 +149,7 @@ class _IdRound:
                 progress,
                 curvature_sum=float(self._sums.coarse_hessian[-count_hessian_values(column_count + 1)]),
                 build_round=self._round_number,
-                parameter_count=len(state.point.dense) + count_effective_ids(state, self._store),
+                parameter_count=_count_dense_parameters(state) + count_effective_ids(state, self._store),
             )
         accepted = Point(
             coefficients=state.point.dense,
@@ -248,6 +255,7 @@ class _IdRound:
                 remedy = f"with l2 = 0 a column may separate the labels; raise l2, or {remedy}"
             failure = f"{failure}: {state.progress.obstacle or remedy}"
         decision = Decision(candidate=0 if state.decision.is_accepted else None)
+        id_share = 1 - _count_dense_parameters(state) / max(state.progress.parameter_count, 1.0)
         update = Update(
             state=dense,
             reference=None,
@@ -262,8 +270,7 @@ class _IdRound:
             gap_bound=self._gap_bound,
             scores=dense.accepted.scores if dense.accepted and self._gap_bound is not None else {},
             parameter_count=state.progress.parameter_count,
-            max_overcount_share=_MAX_OVERCOUNT_SHARE
-            * (1 - len(point) / max(state.progress.parameter_count, len(point))),
+            max_overcount_share=_MAX_OVERCOUNT_SHARE * max(id_share, 0.0),
         )
         digests = sorted(set(state.list_vector_digests()).difference(self._parent.list_vector_digests()))
         vectors = {digest: self._store.added[digest] for digest in digests}

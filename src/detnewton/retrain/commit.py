@@ -10,6 +10,7 @@ from detnewton.errors import MissingClassError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
+from detnewton.id_optimizer.result import compute_field_penalties
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import Vectors
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
@@ -127,7 +128,7 @@ class ClosedRound:
         vectors = {digest: available_vectors[digest] for digest in checkpoint.list_vector_digests()}
         if published is None:
             model = replace(self._build_model(update, version), suspended_sites=list(spec.suspended_sites) or UNSET)
-            checkpoint, outcome = self._decide_outcome(update, checkpoint, id_sums)
+            checkpoint, outcome = self._decide_outcome(update, checkpoint, id_sums, vectors)
             if ids and outcome:
                 model = add_id_coefficients(model, ids, vectors)
         else:
@@ -166,7 +167,7 @@ class ClosedRound:
         return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline, id_sums, new_vectors), result
 
     def _decide_outcome(
-        self, update: Update, checkpoint: Checkpoint, id_sums: IdSums | None
+        self, update: Update, checkpoint: Checkpoint, id_sums: IdSums | None, vectors: dict[str, bytes]
     ) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None
         review, violations, report = judge_round(
@@ -175,7 +176,7 @@ class ClosedRound:
             self.inputs.responses,
             update,
             self._sum_snapshots,
-            checkpoint.ids.field_names if checkpoint.ids else None,
+            compute_field_penalties(ids, vectors) if (ids := checkpoint.ids) and update.gap_bound is not None else None,
             id_sums.field_sums if id_sums else None,
         )
         checkpoint = replace(checkpoint, review=review)

@@ -103,17 +103,22 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
     return ColumnProfiles._make([[*feature_names, *mode_names], *arrays, mode_names, is_category, margin_cost])
 
 
-def build_id_profiles(sums: FieldSums, field_names: list[str], click_rate: float) -> ColumnProfiles:
-    """An id field is profiled like a categorical column, whose gain follows from the variance of its margin term."""
+def build_id_profiles(sums: FieldSums, field_penalties: dict[str, float], click_rate: float) -> ColumnProfiles:
+    """A field is profiled like a categorical column. Its gain is the rise of the loss without its centred term.
+
+    At the optimum, the first-order part of that is twice the field's penalty. The second follows from the variance.
+    """
+    field_names, penalties = list(field_penalties), np.array(list(field_penalties.values()))
     _, hashes, shares = sums.modes.get_entries().astype(np.float64)
     unknown, margin_cost = np.full(len(field_names), np.nan), _compute_margin_cost(click_rate)
+    first_order_gains = 2 * penalties / compute_entropy(click_rate) * (shares < _MIN_CATEGORY_SHARE)
     return ColumnProfiles(
         names=field_names,
         minima=unknown,
         maxima=unknown,
         means=unknown,
         deviations=unknown,
-        gains=margin_cost * sums.compute_term_variances(),
+        gains=first_order_gains + margin_cost * sums.compute_term_variances(),
         modes=np.where(shares >= _MIN_CATEGORY_SHARE, hashes, np.nan),
         mode_shares=shares,
         mode_share_bounds=shares,

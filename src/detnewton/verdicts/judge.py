@@ -85,18 +85,18 @@ def judge_round(
     responses: list[Response],
     update: Update,
     sum_totals: Callable[[], dict[int, SnapshotTotals]],
-    field_names: list[str] | None = None,
+    field_penalties: dict[str, float] | None = None,
     field_sums: dict[int, FieldSums] | None = None,
 ) -> Judgement:
     """`update` follows from `state` and `responses`. Raise `UnfitSnapshotsError` if an older snapshot is unfit.
 
-    `sum_totals` is called only once every included split is loaded. `field_names` and `field_sums` are an id model's.
+    `sum_totals` is called only once every included split is loaded. `field_penalties` and `field_sums` are for ids.
     """
     if state.frame is None:  # A starting round asks every split for its column sums again.
         review = review.discard_sums()
     review = review.add_responses(responses, update.state.round_count).add_losses(responses, update)
     if update.gap_bound is not None:
-        return _Judge(review, update, sum_totals()).judge_optimum(field_names or [], field_sums or {})
+        return _Judge(review, update, sum_totals()).judge_optimum(field_penalties or {}, field_sums or {})
     query = review.build_query(state.settings)
     has_older = len(query.score_ages) > 1 or bool(query.column_ages)
     if has_older and update.failure is not None and update.state.accepted is not None:
@@ -129,10 +129,10 @@ class _Judge:
         if self._update.state.current_point is not None:
             self._skip_unaccepted_snapshots(self._list_unaccepted_ages(), f"its window has {failure}")
 
-    def judge_optimum(self, field_names: list[str], field_sums: dict[int, FieldSums]) -> Judgement:
+    def judge_optimum(self, field_penalties: dict[str, float], field_sums: dict[int, FieldSums]) -> Judgement:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
         review, baseline, settings = self._review, self._baseline, self._settings
-        id_checks, id_profiles = self._judge_id_fields(field_names, field_sums)
+        id_checks, id_profiles = self._judge_id_fields(field_penalties, field_sums)
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         newest = observations[0].summarize_traffic()
@@ -383,14 +383,15 @@ class _Judge:
         return checks
 
     def _judge_id_fields(
-        self, field_names: list[str], field_sums: dict[int, FieldSums]
+        self, field_penalties: dict[str, float], field_sums: dict[int, FieldSums]
     ) -> tuple[list[FailedCheck], NamedTable | None]:
         """Return the newest snapshot's default values, and the next `Baseline.id_profiles`."""
         table, moments = self._baseline.id_profiles, self._update.state.moments
         assert moments is not None
         click_rate = moments.click_weight_sum / moments.weight_sum
         profiles = {
-            age: build_id_profiles(field_sums[age], field_names, click_rate) for age in self._list_fit_ages(field_sums)
+            age: build_id_profiles(field_sums[age], field_penalties, click_rate)
+            for age in self._list_fit_ages(field_sums)
         }
         checks = self._judge_default_values(profiles, table, None)
         for age in self._list_fit_ages(profiles):
