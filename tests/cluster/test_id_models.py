@@ -139,3 +139,14 @@ def test_gate_publishes_a_healthy_hour_with_correlated_ids(tag_count, tmp_path, 
 
     run_retrain(client, 1)
     run_retrain(client, 2)
+
+
+def test_gate_scores_a_categorical_column_that_has_become_an_id_field(data_directory, start_cluster):
+    client = start_cluster(data_directory, "--workers", 1, replica_count=1).client
+    run_retrain(client, 1, categorical=["ad"], ids=["page"])
+    shards = [build_columns((2, shard))[0] for shard in range(4)]
+    margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
+
+    status = run_retrain(client, 2, "rejected", id_l2=0.1, **IDS)
+
+    assert status.gate.overall.current.log_loss == pytest.approx(np.logaddexp(0, margins).mean(), rel=1e-4)

@@ -60,6 +60,7 @@ def build_served_model(
     if model.offset_column is not None and model.offset_column != offset:
         terms.append(NumericTerm(model.offset_column, 1.0))
     file_names = {*map(fold_column_name, columns), *(unselected_names or ())}
+    file_names.update(fold_column_name(column.name) for column in list_id_columns(encoding.id_fields or ()))
     matched, corrections, omitted, absent = list[Term](), [], [], []
     for term in filter(_has_coefficients, terms):
         column, mean = columns.get(term.name), means.get(term.name, 0.0)
@@ -77,7 +78,6 @@ def build_served_model(
             absent.append(term.name)
     intercept = math.fsum([model.intercept, *(means.get(name, 0.0) for name in omitted + absent)])
     has_unknown_mean, id_files = not means.keys() >= set(absent), {}
-    file_names.update(fold_column_name(column.name) for column in list_id_columns(encoding.id_fields or ()))
     for field, arrays in zip(model.id_fields, model.get_id_arrays().values(), strict=False):
         names = {column.name for column in field.columns}
         if field in (encoding.id_fields or ()):
