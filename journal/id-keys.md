@@ -58,3 +58,5 @@ The 1,024 cells with the lowest hashes merge in any order, at any scale.
 Keys are uniform, so a directory of their leading bits leaves three steps of bisection. All columns are hashed and searched in the same NumPy calls.
 200 rows of 26 fields against 16 million ids take about 1.1 ms at best: 0.35 for the search, 0.3 for hashing, 0.2 to unpack the columns and 0.15 for the dense features.
 The target of 1 ms is missed. Bisecting to the size of the largest bucket took 0.42. Compiled kernels would be faster, but would make every reader load LLVM; they were not tried.
+
+[id-speed.md](id-speed.md) adds those kernels, and a page decoder for id columns.
