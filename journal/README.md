@@ -27,6 +27,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [Columns that cancel](dependent-columns.md)
 - [Standard errors of categories](standard-errors.md)
 - [Summaries of splits that do not fit](split-summaries.md)
+- [The release gate on summaries](gate-on-summaries.md)
+- [A row group was read once for each of its chunks](sliced-row-groups.md)
 
 ## Id models
 
@@ -34,6 +36,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [The optimizer of id models](id-optimizer.md)
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)
+- [The gate rejected healthy id models, and published null id columns](id-gate.md)
+- [Loading and scoring ids faster](id-speed.md)
 
 ## Kernels and loading
 
