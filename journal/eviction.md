@@ -53,11 +53,12 @@ No case of the built rule is unsafe:
 | abcd: drop d, evict c | 5,693 | 498 | 0 |
 | abcde: evict e, drop e | 3,339 | 20 | 0 |
 
-The stuck cases that I read have four replicas and a lost disk. The model has since counted an even set as an interrupted change,
-and only the shorter growth was run again. The model has one Raft term, and no corrupt or full disks.
+The stuck cases that I read have four replicas and a lost disk. For a while the model counted an even set as an interrupted change.
+A review showed that all 186 are settled states, so they are an open liveness defect, and the model reports them as stuck again.
+The model has one Raft term, and no corrupt or full disks.
 
 "Interrupted" cases lose nothing, but need an operator: all replicas stop in the middle of a membership change. Those that I read
-also have a damaged disk. "Delayed" ones start once a member has timed out.
+also have a damaged disk, but the review found 4 to 16 in each of four scenarios that have none. "Delayed" ones start once a member has timed out.
 
 ## Options for etcd
 

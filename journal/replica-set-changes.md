@@ -51,4 +51,15 @@ With the load and the checker of `tests/faults/harness/membership.py`. No read o
 
 With TLS and the manual's steps, 3 to 5 and back twice took 2.9, 1.4, 8.0 and 2.0 s, and none of 365 reads failed.
 
-Not run: a crash in the middle of a change, other than in the model; distant sites.
+Not run: distant sites.
+
+## Open: faults during a change
+
+An independent test injected faults during changes on real processes. The clients' record violated neither P2 nor P4, and 13 cases passed. These did not:
+
+| Case | Runs | Probable cause, from reading |
+|---|---|---|
+| 3 to 5: an original replica dies before the fourth has joined. The quorum ends 20 s later, until it returns | 2 of 2 | The fourth needs the dead replica for its copy, and `evict_replica` then leaves 2 live voters of 4 |
+| 5 to 3: all replicas restart, on intact disks. None is ready after 75 s; `--force-recovery` loses nothing | 2 of 2 | `can_elect_older` starts 2 members, and etcd's 5 voters need 3 |
+| 5 to 3: a remaining replica restarts just as the change commits, and the quorum ends | 1 | Unknown |
+| `apply --stopped` times out when it replaces an evicted replica of three by a new name | 1 | The new replica waits to copy from the dead one |

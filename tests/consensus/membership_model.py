@@ -6,7 +6,7 @@ Any intact member may also have kept running behind a partition, so that it vote
 
 A case is "unsafe" if a leader without a confirmed entry can be elected, and "stuck" if no quorum forms although every
 replica has reported, or every one that is not evicted and has a current disk. It is "interrupted" if it is stuck in the
-middle of a membership change or with an even number of replicas, which needs an operator but loses nothing.
+middle of a membership change, which needs an operator but loses nothing.
 It is "delayed" if it is stuck only until a member that started from a partial view has timed out.
 
 Usage: python -m tests.consensus.membership_model [PROCESS_COUNT [SCENARIO ...]]
@@ -255,7 +255,7 @@ class MembershipModel:
                     return f"unsafe: {sorted(started)} start beside {silent} and can lose entry {confirmed}: {disks}"
                 if must_start and not electable and not self.makes_progress(disks, started, reporting, names):
                     is_settled = newest.kind == "write" and all(disk.last_index <= index for disk in disks.values())
-                    label = "stuck" if (is_settled or index == 0) and len(names) % 2 else "interrupted"
+                    label = "stuck" if is_settled or index == 0 else "interrupted"
                     label = "delayed" if self.recovers_alone(disks, reporting, names) else label
                     stall = f"{label}: no member joins {sorted(started)} after {sorted(reporting)} report: {disks}"
         return stall

@@ -49,6 +49,12 @@ def test_no_restart_around_an_eviction_and_a_readmission_loses_a_write():
     assert list_violation_kinds("abc: evict c, admit c, evict c") == set()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/replica-set-changes.md: a restart during a change can need an operator")
+def test_no_restart_during_a_change_of_the_replica_set_needs_an_operator():
+    _, violations = check_scenario("abc: add d")
+    assert not [violation for violation in violations if violation.startswith(("stuck", "interrupted"))]
+
+
 def test_model_finds_the_loss_if_an_eviction_needs_no_majority_of_the_disks(monkeypatch):
     def find_evictions(_names, disks):
         newest = planning._find_newest_log(planning._get_cluster_logs(disks))
