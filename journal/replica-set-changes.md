@@ -52,3 +52,11 @@ With the load and the checker of `tests/faults/harness/membership.py`. No read o
 With TLS and the manual's steps, 3 to 5 and back twice took 2.9, 1.4, 8.0 and 2.0 s, and none of 365 reads failed.
 
 Not run: a crash in the middle of a change, other than in the model; distant sites.
+
+## Test failures under CPU load
+
+- **Reads failed during growth to five.** All Raft traffic crosses the harness's event loop. In a reproduction beside 12 busy
+  processes, that loop blocked for 1.2 s, 0.9 s of it in a full garbage collection, and etcd then lost its leader. Scans of /proc for
+  socket owners took 3.2 of its 9.5 CPU-seconds. The harness now defers full collections and caches the owners. The assertions are unchanged.
+- **A paused member received no copy of the database.** The set-up took 27 s, so the member was evicted, as specified. The tests of
+  copied databases now exempt their paused replicas. `test_eviction.py` covers the eviction of a paused replica.

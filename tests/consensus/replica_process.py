@@ -19,6 +19,7 @@ from aiohttp import web
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.security.credentials import CredentialLayout
+from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.consensus.store import Put, StoreError, ValueEquals
 
@@ -76,6 +77,14 @@ class Replica:
             return web.Response(status=503, text=f"{type(error).__name__}: {error}")
 
 
+def install_eviction_exemptions(directory):
+    """Never evict a replica for which `directory` has the file NAME.exempt."""
+    list_silent_names = Peers.list_silent_names
+    Peers.list_silent_names = lambda peers: [
+        name for name in list_silent_names(peers) if not (directory / f"{name}.exempt").exists()
+    ]
+
+
 async def run_replica(config, name, data_directory, layout):
     async def repair_archive(is_forced):
         """A test delays the repair by creating a file."""
@@ -105,4 +114,5 @@ if __name__ == "__main__":
     config_json, name, data_directory, credential_directory = sys.argv[1:]
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
     config = msgspec.json.decode(config_json, type=ConsensusConfig)
+    install_eviction_exemptions(Path(data_directory).parent)
     uvloop.run(run_replica(config, name, Path(data_directory), CredentialLayout(credential_directory)))

@@ -74,6 +74,10 @@ class ReplicaSet(contextlib.ExitStack):
             self.processes.pop(name).wait()
         wait_until(lambda: not any(map(is_running, members)))
 
+    def exempt_from_eviction(self, name):
+        """Keep `name` a voter. Under CPU load, a test's set-up can exceed any valid `timeouts.eviction`."""
+        (self.directory / f"{name}.exempt").touch()
+
     def get_process(self, name):
         return psutil.Process(self.processes[name].pid)
 

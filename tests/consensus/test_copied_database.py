@@ -39,7 +39,8 @@ RETAINED_ENTRY_COUNT = 5000
 
 
 def pause_replica(replicas, name):
-    """Return the paused supervisor and member."""
+    """Return the paused supervisor and member, which remains a voter: an evicted member receives no database."""
+    replicas.exempt_from_eviction(name)
     processes = [replicas.get_process(name), *replicas.get_members(name)]
     for process in processes:
         suspend_process(process)

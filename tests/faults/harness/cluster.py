@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import json
 import os
 import time
@@ -23,7 +24,7 @@ from tests.faults.harness.history import History
 from tests.faults.harness.network import NODE_HOST, PROXY_HOST, Listener, Network
 from tests.faults.harness.node import CONTEXT, NodeProcess
 from tests.faults.harness.snapshots import SHARDS, Snapshots, get_site
-from tests.faults.harness.sockets import has_socket
+from tests.faults.harness.sockets import list_socket_inodes
 from tests.faults.harness.worker_links import WorkerLinks
 
 CLIENT = "client"
@@ -59,6 +60,8 @@ class Cluster:
         self.worker_links = WorkerLinks(self.history, seed)
         self.network = Network(self._find_socket_owner, self.worker_links)
         self.nodes = {}
+        self._socket_owners = {}
+        """Node names by socket inode, so that a burst of connections needs one scan of /proc."""
         self._worker_config = WorkerConfig(thread_count=1)
         self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + self.spares + RELAYS}
         self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas + self.spares}
@@ -139,9 +142,11 @@ class Cluster:
         if not inode:
             return None
         for name, node in self.nodes.items():
-            if any(has_socket(process.pid, inode) for process in node.list_processes()):
-                return name
-        return CLIENT if has_socket(os.getpid(), inode) else None
+            if inode in self._socket_owners:
+                break
+            for process in node.list_processes():
+                self._socket_owners |= dict.fromkeys(list_socket_inodes(process.pid), name)
+        return self._socket_owners.get(inode) or (CLIENT if inode in list_socket_inodes(os.getpid()) else None)
 
 
 def _plan_shard_workers():
@@ -170,6 +175,10 @@ async def open_cluster(
     """Start every node. Each first calls `install_defect`, if given. All log to `directory`/nodes.log."""
     loop = asyncio.get_running_loop()
     async with contextlib.AsyncExitStack() as stack:
+        # A full garbage collection blocks every proxy. Under CPU load, that is an unplanned partition of all nodes.
+        thresholds = gc.get_threshold()
+        gc.set_threshold(*thresholds[:2], 100 * thresholds[2])
+        stack.callback(gc.set_threshold, *thresholds)
         cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()), has_pool, **options)
         if has_summaries:
             cluster.exceed_memory()

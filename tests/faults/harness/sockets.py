@@ -28,10 +28,11 @@ def find_socket_inode(local_address, remote_address):
     return struct.unpack_from("=I", reply, _INODE_OFFSET)[0] if is_found else 0
 
 
-def has_socket(pid, inode):
+def list_socket_inodes(pid):
+    inodes = []
     with contextlib.suppress(OSError):
-        for descriptor in reversed(os.listdir(f"/proc/{pid}/fd")):
+        for descriptor in os.listdir(f"/proc/{pid}/fd"):
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
-                    return True
-    return False
+                if (target := os.readlink(f"/proc/{pid}/fd/{descriptor}")).startswith("socket:["):
+                    inodes.append(int(target.removeprefix("socket:[").removesuffix("]")))
+    return inodes
