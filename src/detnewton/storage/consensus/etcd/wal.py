@@ -82,6 +82,10 @@ class _LogSegment:
     def last_frame_offset(self) -> int:
         return self._base_offset + self._spans[-1][0] - _FRAME_HEADER.size
 
+    def get_record_bytes(self, index: int) -> bytes:
+        """Return no bytes if the segment has no records."""
+        return self._data[slice(*self._spans[index])] if self._spans else b""
+
     def drop_torn_tail(self) -> None:
         """Like etcd, end the log at a record that an interrupted write left incomplete. It was never acknowledged."""
         for index in range(len(self._spans))[-_UNSYNCED_RECORD_LIMIT:]:
@@ -124,12 +128,12 @@ def read_log_state(data_directory: Path) -> LogState | None:
 
 
 class LogReader:
-    """Reads one log repeatedly, while its member only appends to it. The membership is that of the last whole read."""
+    """Reads a log repeatedly, decoding only the appended records. The membership is that of the last whole read."""
 
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
-        self._known: tuple[LogState, Path, int] | None = None
-        """With the newest segment and the offset of its last frame."""
+        self._known: tuple[LogState, Path, int, bytes] | None = None
+        """With the newest segment, and the offset and bytes of its last record, whose checksum identifies the log."""
 
     def read_state(self) -> LogState | None:
         """As `read_log_state`."""
@@ -138,14 +142,15 @@ class LogReader:
         state, known = None, self._known
         if known and known[1] == paths[-1]:
             newest = _LogSegment(paths[-1], known[2])
-            newest.drop_torn_tail()
-            state = _apply_appended_records(known[0], newest)
+            if newest.get_record_bytes(0) == known[3]:  # `create_empty_log` reuses the first segment's name.
+                newest.drop_torn_tail()
+                state = _apply_appended_records(known[0], newest)
         if state is None:
             newest = _LogSegment(paths[-1])
             newest.drop_torn_tail()
             state = _read_whole_state(self._data_directory, paths, newest)
         if state.last_term > 1:  # A log without a leader's entry may be replaced by that of a new cluster.
-            self._known = state, paths[-1], newest.last_frame_offset
+            self._known = state, paths[-1], newest.last_frame_offset, newest.get_record_bytes(-1)
         return state
 
 
