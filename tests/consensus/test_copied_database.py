@@ -39,8 +39,7 @@ RETAINED_ENTRY_COUNT = 5000
 
 
 def pause_replica(replicas, name):
-    """Return the paused supervisor and member, which remains a voter: an evicted member receives no database."""
-    replicas.exempt_from_eviction(name)
+    """Return the paused supervisor and member."""
     processes = [replicas.get_process(name), *replicas.get_members(name)]
     for process in processes:
         suspend_process(process)
@@ -82,6 +81,7 @@ def collect_values(replicas, names, seconds):
 
 def test_lagging_member_does_not_restart_with_a_crashed_member_alone(start_replica_set):
     replicas = start_replica_set()
+    replicas.exempt_from_eviction("c")
     paused_processes = pause_replica(replicas, "c")
     write_setting(replicas, "ab")
     asyncio.run(write_until_snapshot(replicas, "ab"))
@@ -104,6 +104,7 @@ def test_running_member_does_not_confirm_the_unverified_database_that_it_receive
     start_replica_set, is_supervisor_paused
 ):
     replicas = start_replica_set(timeouts=ConsensusTimeouts(unresponsive_member=50))
+    replicas.exempt_from_eviction("c")
     supervisor_c, member_c = pause_replica(replicas, "c")
     write_setting(replicas, "ab")
     asyncio.run(write_until_snapshot(replicas, "ab"))
@@ -123,6 +124,7 @@ def test_running_member_does_not_confirm_the_unverified_database_that_it_receive
 @pytest.mark.parametrize("is_third_killed", [False, True])
 def test_copy_from_a_serving_member_is_served(start_replica_set, is_third_killed):
     replicas = start_replica_set()
+    replicas.exempt_from_eviction("c")
     paused_processes = pause_replica(replicas, "c")
     write_setting(replicas, "ab")
     asyncio.run(write_until_log_is_cut(replicas, "ab"))
@@ -139,6 +141,7 @@ def test_copy_from_a_serving_member_is_served(start_replica_set, is_third_killed
 
 def test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead(start_replica_set):
     replicas = start_replica_set()
+    replicas.exempt_from_eviction("c")
     supervisor_c, member_c = pause_replica(replicas, "c")
     write_setting(replicas, "ab")
     asyncio.run(write_until_log_is_cut(replicas, "ab"))
