@@ -14,6 +14,7 @@ from detnewton.data.data_file import DataFile
 from detnewton.data.loading import SplitReader
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.data.probes import probe_split
+from detnewton.data.span_input import SpanInput
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
 from tests.data.test_memory_limit import COLUMNS, build_source
@@ -31,15 +32,21 @@ def shorten_stall_timeouts(monkeypatch):
 
 @pytest.fixture
 def hang_midway(monkeypatch, reads):
-    """Make a probe of the byte at 10% of a stalled file block, as the decoding of its chunks does."""
-    read_blocks = DataFile.read_blocks
+    """Make a probe or a retained read of the byte at 10% of a stalled file block, as the decoding of a chunk does."""
+    read_blocks, read_stored_ranges = DataFile.read_blocks, SpanInput._read_stored_ranges
 
     def read_controlled_blocks(file, start, stop):
         if start <= file.size // 10 < stop:
             reads.intercept_read(Path(file.path).stem)
         return read_blocks(file, start, stop)
 
+    def read_controlled_ranges(source, ranges):
+        if source.is_retained and any(start <= source._file.size // 10 < stop for start, stop in ranges):
+            reads.intercept_read(Path(source._file.path).stem)
+        return read_stored_ranges(source, ranges)
+
     monkeypatch.setattr(DataFile, "read_blocks", read_controlled_blocks)
+    monkeypatch.setattr(SpanInput, "_read_stored_ranges", read_controlled_ranges)
 
 
 def list_loaded_splits(pipeline):
