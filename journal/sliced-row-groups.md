@@ -25,5 +25,6 @@ The hung-read tests found it. A load that lacks memory while another is stalled 
 **What remains.** The probe still reads an unsliced local chunk above a quarter of the limit twice, until summaries start. So it does with retained bytes above that quarter.
 
 **The hung-file test then failed in 11 of 80 runs under load.** Its mock blocked probes and decoding, but not the new retained read. A hung file so
-delivered all its bytes and then stalled with a reserved chunk, which storage cannot cause. Probing retained chunks too passed 80 of 80, but read a
+delivered all its bytes and then stalled with a reserved chunk. Storage causes that only if it hangs after a complete read,
+and the bytes were released meanwhile; a probe misses such a hang too. Probing retained chunks too passed 80 of 80, but read a
 zstd file twice. The mock now blocks the retained read at the same byte as a probe; the assertions are unchanged.
