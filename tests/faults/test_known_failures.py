@@ -144,7 +144,10 @@ def test_replica_with_a_full_disk_acknowledges_nothing_and_says_why(tmp_path):
     run_passing_trial(tmp_path, fill_disk_of_needed_follower)
 
 
-def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model_age(tmp_path):
+def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model_age(tmp_path, monkeypatch):
+    # The poll must start at the partitioned replica, instead of a random one.
+    monkeypatch.setattr("detnewton.client.failover._RANDOM.sample", lambda endpoints, count: list(endpoints))
+
     async def drop_reader_packets(trial):
         await trial.clients.run_retrain()
         replica = trial.cluster.replicas[0]
