@@ -40,17 +40,17 @@ def run_worker(node, config, queue):
     def add_mark(round_number):
         marks.append((round_number, np.sum([(item.received_byte_count, item.sent_byte_count) for item in channels], 0)))
 
-    def record_request(worker, request, reference_blob):
+    def record_request(worker, request, reference_blob, slot):
         if request is not None:
             add_mark(request.tag.round_number)
-        handle_request(worker, request, reference_blob)
+        handle_request(worker, request, reference_blob, slot)
 
-    def record_assignment(worker, assignment):
+    def record_assignment(worker, assignment, slot):
         if assignment is None and len(marks) > 1:
             add_mark(0)
             queue.put([(number, stop - start) for (number, start), (_, stop) in itertools.pairwise(marks)])
             del marks[:-1]
-        handle_assignment(worker, assignment)
+        handle_assignment(worker, assignment, slot)
 
     WorkerService.handle_request, WorkerService.handle_assignment = record_request, record_assignment
     node.run(config)

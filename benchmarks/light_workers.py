@@ -207,7 +207,7 @@ class LightWorker:
         self._memory = SessionMemory(itertools.count())
         self._session = self._timer = None
 
-    def handle_assignment(self, assignment):
+    def handle_assignment(self, assignment, slot=""):
         if assignment and self._session and assignment == self._session.assignment:
             self._apply_event(Session.handle_new_path, time.monotonic())
             return
@@ -232,7 +232,7 @@ class LightWorker:
     def handle_allocation(self, allocation):
         self._apply_event(Session.handle_allocation, allocation)
 
-    def handle_request(self, request, reference_blob):
+    def handle_request(self, request, reference_blob, slot=""):
         self._apply_event(Session.handle_request, request, reference_blob, time.monotonic())
 
     def handle_rejection(self, rejection):

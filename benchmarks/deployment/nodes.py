@@ -37,23 +37,23 @@ def instrument_relay(directory, host):
         channels.append(link.channel)
         handle_link_opened(relay, link)
 
-    def record_request(relay, request, reference_blob):
+    def record_request(relay, request, reference_blob, slot):
         if request is not None:
             print_traffic(retrain=request.tag.retrain_id, round=request.tag.round_number)
             if request.tag.round_number == FAULT_ROUND and host in list_victims(
                 load_plan(directory), snapshot, "site-late"
             ):
                 asyncio.get_running_loop().call_later(
-                    LATE_REQUEST_SECONDS, handle_request, relay, request, reference_blob
+                    LATE_REQUEST_SECONDS, handle_request, relay, request, reference_blob, slot
                 )
                 return
-        handle_request(relay, request, reference_blob)
+        handle_request(relay, request, reference_blob, slot)
 
-    def record_assignment(relay, assignment):
+    def record_assignment(relay, assignment, slot):
         nonlocal snapshot
         snapshot = assignment and assignment.snapshots[0]
         print_traffic(retrain=assignment and assignment.retrain_id, round=0)
-        handle_assignment(relay, assignment)
+        handle_assignment(relay, assignment, slot)
 
     Relay.handle_link_opened, Relay.handle_request = record_link, record_request
     Relay.handle_assignment = record_assignment
@@ -90,27 +90,27 @@ def instrument_workers(directory, host):
     def print_worker_event(event, **fields):
         print_event(event, pid=os.getpid(), snapshot=snapshot, **fields)
 
-    def record_assignment(worker, assignment):
+    def record_assignment(worker, assignment, slot):
         nonlocal snapshot, plan
         if assignment is not None:
             snapshot, plan = assignment.snapshots[0], load_plan(directory)
         elif snapshot is not None:
             threading.Thread(target=evict_other_hours, args=(plan, host, snapshot), daemon=True).start()
         print_worker_event("assignment" if assignment else "release", **measure_usage())
-        handle_assignment(worker, assignment)
+        handle_assignment(worker, assignment, slot)
 
     def record_allocation(worker, allocation):
         print_worker_event("allocation", split_count=len(allocation.tasks))
         handle_allocation(worker, allocation)
 
-    def record_request(worker, request, reference_blob):
+    def record_request(worker, request, reference_blob, slot):
         if request is not None:
             print_worker_event("request", round=request.tag.round_number)
             is_stalled = request.tag.round_number == FAULT_ROUND and host in list_victims(plan, snapshot, "stalled")
             if is_stalled and snapshot not in stalled_snapshots:
                 stalled_snapshots.add(snapshot)
                 stall_channel(worker.uplink.active_link.channel)
-        handle_request(worker, request, reference_blob)
+        handle_request(worker, request, reference_blob, slot)
 
     def record_read(*arguments):
         if snapshot not in read_snapshots:

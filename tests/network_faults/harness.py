@@ -124,7 +124,7 @@ class ScriptedWorker:
     def handle_link_closed(self):
         pass
 
-    def handle_assignment(self, assignment):
+    def handle_assignment(self, assignment, slot=""):
         self.assignment, self.allocation, self.request = assignment, None, None
         self.assignments.append(assignment)
         if assignment:
@@ -133,7 +133,7 @@ class ScriptedWorker:
     def handle_allocation(self, allocation):
         self.allocation = allocation
 
-    def handle_request(self, request, reference_blob):
+    def handle_request(self, request, reference_blob, slot=""):
         self.request, self.reference_blob = request, reference_blob
 
     def handle_preload(self, preload):

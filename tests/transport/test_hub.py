@@ -124,7 +124,7 @@ async def test_stale_epoch_does_not_replace_a_newer_leader(network):
     await wait_until_async(lambda: worker.assignment)
     stale.hub.set_assignment(build_assignment(epoch=4))
     stale.hub.set_request(build_request(epoch=4))
-    await wait_until_async(lambda: any(link.request for link in worker.uplink.links))
+    await wait_until_async(lambda: any(item.request for link in worker.uplink.links for item in link.slots.values()))
     await current.stop()
 
     await wait_until_async(lambda: worker.assignment is None)

@@ -57,9 +57,9 @@ async def test_lost_request_arrives_over_the_standby_path_and_the_worker_returns
     await worker.wait_for_request(request)
     deliveries, handle_request = [], worker.handle_request
 
-    def record_request(request, blob):
+    def record_request(request, blob, slot):
         deliveries.append((request.tag.round_number, worker.allocation))
-        handle_request(request, blob)
+        handle_request(request, blob, slot)
 
     worker.handle_request = record_request
     site.stall_path()

@@ -69,7 +69,7 @@ class ScriptedLeader:
         self.assignment = Assignment(snapshots=list(snapshots), number=number, **defaults | fields)
         self.messages.clear()
         self.tasks, self.request = [], None
-        self.worker.handle_assignment(self.assignment)
+        self.worker.handle_assignment(self.assignment, "")
         inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
         holdings = [self._holdings[item] if isinstance(item, str) else item for item in inventory.holdings]
         self._holdings = {holding.digest: holding for holding in holdings}
@@ -109,7 +109,7 @@ class ScriptedLeader:
             layout_id="layout",
             columns=encode_value(Columns(tuple(self.feature_names))),
         )
-        self.worker.handle_request(self.request, None)
+        self.worker.handle_request(self.request, None, "")
 
     def get_answers(self):
         return [message for message in self.get_messages(Submission) if message.tag == self.request.tag]

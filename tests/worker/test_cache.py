@@ -152,7 +152,7 @@ async def test_idle_worker_faults_in_spare_pages_within_its_limit(
     await run_retrain(leader, ["hour"], [path])
     monkeypatch.setattr(TileMemory, "grow_spare_bytes", record_growth)
 
-    leader.worker.handle_assignment(None)
+    leader.worker.handle_assignment(None, "")
 
     await wait_until_async(lambda: False in results)
     assert results == [True] * mapping_count + [False]

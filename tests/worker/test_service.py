@@ -273,7 +273,7 @@ async def test_loading_continues_through_a_change_of_leader_and_a_storage_outage
     leader.allocate_files()
     leader.send_request()
     await leader.wait_for_splits(3)
-    leader.worker.handle_assignment(None)
+    leader.worker.handle_assignment(None, "")
     await leader.assign_window("hour-0", retrain_id="retrain", epoch=2)
     leader.allocate_files()
     gate.set()
@@ -336,7 +336,7 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     leader.worker.handle_preload(Preload(["hour-2"], DataSettings()))
     await asyncio.sleep(0.1)
     assert not reads.counts["hour-2/shard-0"]
-    leader.worker.handle_assignment(None)
+    leader.worker.handle_assignment(None, "")
     await wait_until_async(lambda: reads.counts["hour-2/shard-0"])
 
     cached_keys = (await leader.assign_window("hour-2")).cached_keys

@@ -82,6 +82,7 @@ class RetrainStart:
     """By snapshot: the stored ones."""
     age_seconds: float = 0.0
     attempt: int = 1
+    priority: int = 0
     review_context: ReviewContext = field(default_factory=ReviewContext)
     published_model: Model | None = None
     initial_model: Model | None = None
@@ -127,7 +128,9 @@ class RetrainMachine:
             epoch=start.epoch,
             snapshots=[catalog.snapshot for catalog in catalogs],
             data_settings=settings.get_data_settings(),
-            model=start.spec.model,
+            slot=planner.slot,
+            priority=start.priority,
+            feature_names=start.window.feature_names,
             half_life=settings.half_life,
             snapshot_ages=start.spec.snapshot_ages,
             number=planner.start_retrain(),
@@ -340,9 +343,8 @@ class RetrainMachine:
         if old_table and not all(map(keeps_authorities, table.tables, old_table.tables)):
             self._parent = self._round = None  # The features, the encoding and the gate's sums may be a stale copy's.
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
-        scheduler = Scheduler(
-            table, workers, clock, self._copies.compute_expected_digest, self._start.window.site_readers
-        )
+        site_readers, placement = self._start.window.site_readers, self._planner.placement
+        scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest, site_readers, placement)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = False
         members.profiles = members.pilot = self._assessment = None
@@ -379,7 +381,8 @@ class RetrainMachine:
         tables = self._planner.plan_tables(
             self._start.window, assignment.data_settings, workers, self._copies.comparisons, self._unpacked_paths
         )
-        layout_id = compute_digest(encode_value((assignment.epoch, assignment.number, previous_layout_id)))[:16]
+        key = assignment.epoch, assignment.slot, assignment.number
+        layout_id = compute_digest(encode_value((*key, previous_layout_id)))[:16]
         return SplitTable(tables, assignment.snapshots, self._start.spec.settings, assignment.snapshot_ages), layout_id
 
     def _resume_table(self) -> tuple[SplitTable, str] | None:

@@ -47,13 +47,16 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     snapshots: list[str]
     """The window, newest first."""
     data_settings: DataSettings
-    model: str = ""
-    """Workers keep the rows of each model's latest window."""
+    slot: str = ""
+    """Concurrent retrains have different ones. A model's retrains reuse one, and workers keep its latest window."""
+    priority: int = 0
+    feature_names: list[str] | None = None
+    """As in `Window`. A worker that loads a split for another retrain decodes these columns too."""
     half_life: float | None = None
     snapshot_ages: tuple[int, ...] = ()
     """`RetrainSpec.snapshot_ages`"""
     number: int = 0
-    """Distinguishes the assignments of an epoch."""
+    """Distinguishes the assignments of an epoch and a slot."""
     attempt: int = 1
     """Of the retrain. The workers' files may have been repaired since the previous one."""
     change_digests: list[dict[str, str]] = []
@@ -110,6 +113,8 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
     is_pilot: bool = False
     """A worker answers with the rows that it holds, and not with whole splits."""
+    slot: str = ""
+    """Of its `Assignment`. Records omit it."""
 
     def strip_vectors(self) -> "RoundRequest":
         """Keep only their digests. The transport sends each vector by itself, once."""
@@ -191,6 +196,8 @@ class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     tag: RoundTag | None = None
     detail: str = ""
     part_number: int | None = None
+    slot: str | None = None
+    """Of the `Assignment` that it concerns, if a retrain has sent it."""
 
 
 class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -229,6 +236,10 @@ WorkerMessage = Inventory | FingerprintReport | WorkerProgress | ListingReport |
 
 def list_senders(message: WorkerMessage) -> list[str]:
     return [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
+
+
+def get_retrain_id(message: Inventory | FingerprintReport | WorkerProgress | Submission) -> str:
+    return message.tag.retrain_id if isinstance(message, Submission) else message.retrain_id
 
 
 def reject_contribution(contribution: Contribution, tag: RoundTag, reason: RejectionReason) -> Rejection:

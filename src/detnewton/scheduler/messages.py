@@ -138,6 +138,8 @@ class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Otherwise all of its parts are supplements."""
     expected_byte_count: int = 0
     """An estimate of the window's file bytes of which it will be the primary: its own, and its share of the queue."""
+    slot: str = ""
+    """Of its `Assignment`."""
 
 
 class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):

@@ -13,6 +13,7 @@ from detnewton.scheduler.comparison import SnapshotComparison, list_table_files
 from detnewton.scheduler.division import Division
 from detnewton.scheduler.memory_limits import MemoryLimits
 from detnewton.scheduler.messages import Holding, Inventory, SnapshotFingerprints
+from detnewton.scheduler.placement import Placement
 from detnewton.scheduler.registry import ShardRegistry
 from detnewton.scheduler.shard_verdict import RootHash, ShardVerdict
 from detnewton.scheduler.snapshot_table import SnapshotTable
@@ -23,11 +24,15 @@ _RETAINED_RETRAIN_COUNT = 8
 
 
 class Planner:
-    """One for each leader term."""
+    """One for each slot of a leader term, so it serves one retrain at a time. The slots share the other arguments."""
 
-    def __init__(self) -> None:
+    def __init__(
+        self, slot: str = "", memory_limits: MemoryLimits | None = None, placement: Placement | None = None
+    ) -> None:
+        self.slot = slot
         self.retrain_count = 0
-        self.memory_limits = MemoryLimits()
+        self.memory_limits = memory_limits or MemoryLimits()
+        self.placement = placement or Placement()
         self.known_reports: dict[str, dict[str, SnapshotFingerprints]] = {}
         """By worker and snapshot: the last one, which the worker then names by its digest."""
         self._tables: dict[tuple[str, str, DataSettings], tuple[SnapshotTable, int, int]] = {}

@@ -15,6 +15,7 @@ from detnewton.formats.reports import MoveCause
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import Split
 from detnewton.scheduler.messages import Allocation, Task, TaskRole, WorkerProgress
+from detnewton.scheduler.placement import Placement
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.successors import SuccessorChoice, iterate_recallable_splits
@@ -49,6 +50,7 @@ class Scheduler:
         clock: RequestClock,
         compute_expected_digest: Callable[[Worker, int, Split], int],
         site_readers: Mapping[str, tuple[str, ...]] = {},
+        placement: Placement | None = None,
     ) -> None:
         """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
         self._compute_expected_digest = compute_expected_digest
@@ -56,6 +58,7 @@ class Scheduler:
         self.workers = workers
         self.readers = Readers(table, workers, site_readers)
         self.clock = clock
+        self._placement = placement or Placement()
         self.is_uncovered = np.zeros(len(table), bool)
         """By split: it is included, and in no accepted part of the open request."""
         self.is_answered = np.zeros(len(table), bool)
@@ -351,7 +354,7 @@ class Scheduler:
             unread = {index for worker in incomplete for index in iterate_recallable_splits(worker, byte_counts)}
             for group in (indices & unread, indices - unread) if backlogs else ():
                 for index, successor in choice.spread_splits(sorted(group)):
-                    self._start_handover(index, successor)
+                    self._start_handover(index, self._find_substitute(index) or successor)
         due = []
         for worker in (worker for worker in departing if worker.has_open_primaries):
             if not worker.is_connected:
@@ -371,7 +374,13 @@ class Scheduler:
         workers = self.workers.values()
         primaries = [worker for worker in workers if worker.unread_byte_counts and worker.is_responsive]
         primaries = [worker for worker in primaries if not worker.successors]
-        if primaries and (idle := [w for w in self._list_idle_workers() if w.may_be_successor and not w.backups]):
+        for primary in primaries if self._placement.is_shared and any(self._placement.substitutes.values()) else ():
+            for index in filter(self.is_uncovered.item, iterate_recallable_splits(primary, self._queue.byte_counts)):
+                if (successor := self._find_substitute(index)) and not self._backups.get(index):
+                    self._start_handover(index, successor)
+                    self._recall_split(index)
+        idle = [w for w in self._list_idle_workers() if w.may_be_successor and not w.backups] if primaries else []
+        if idle := [worker for worker in idle if not self._placement.is_busy_elsewhere(worker)]:
             self._balance_time = now + _BALANCE_SECONDS_PER_WORKER * len(primaries)
             choice = SuccessorChoice(self.readers, self._queue.byte_counts, workers, dict.fromkeys(idle, 0.0))
             for index, successor in choice.balance_reads(primaries, self.clock.backup_delay):
@@ -382,6 +391,7 @@ class Scheduler:
     def _start_handover(self, index: int, successor: Worker) -> None:
         self._end_handover(index)
         self._primaries[index].successors[index], successor.preloads[index] = successor, successor.allocation_number + 1
+        self._record_placement(self._placement.substitutes, index, successor)
         successor.preload_byte_count += self._queue.byte_counts[index]
         self._changed_workers[successor] = None
 
@@ -466,13 +476,37 @@ class Scheduler:
         return np.flatnonzero(holder_counts)
 
     def _deal_splits(self, outstanding: dict[Worker, float], limit: float, now: float) -> None:
-        dealt = defaultdict(list)
-        for index, worker in self._queue.deal_splits(outstanding, limit).items():
+        """A split goes first to the worker that reads it for a concurrent retrain."""
+        dealt, recipients = defaultdict(list), {}
+        for index in np.flatnonzero(self._queue.is_queued).tolist() if self._placement.is_shared else ():
+            if worker := self._find_placed_worker(self._placement.primaries, index):
+                self._queue.remove_split(index)
+                recipients[index] = worker
+                if worker in outstanding:
+                    outstanding[worker] += self._queue.byte_counts[index]
+        for index, worker in (recipients | self._queue.deal_splits(outstanding, limit)).items():
+            self._record_placement(self._placement.primaries, index, worker)
             dealt[worker].append(index)
             if index in worker.backups:
                 self._end_backup(worker, index)
         for worker, indices in dealt.items():
             self._add_primaries(worker, indices, now)
+
+    def _record_placement(self, names: dict[str, dict[int, str]], index: int, worker: Worker) -> None:
+        if (snapshot := self.table.snapshots[self.table.get_age(index)]) in names:
+            names[snapshot][self.table.get_key(index)] = worker.name
+
+    def _find_placed_worker(self, names: dict[str, dict[int, str]], index: int) -> Worker | None:
+        """Return the worker that `names` has for the split, if it can take the split over in this retrain."""
+        if not self._placement.is_shared or index in self.readers.failures:
+            return None
+        name = names.get(self.table.snapshots[self.table.get_age(index)], {}).get(self.table.get_key(index), "")
+        if (worker := self.workers.get(name)) is None or worker is self.get_primary(index):
+            return None
+        return worker if worker.may_be_successor and self.readers.is_reader(worker, index) else None
+
+    def _find_substitute(self, index: int) -> Worker | None:
+        return self._find_placed_worker(self._placement.substitutes, index)
 
     def _add_primaries(self, worker: Worker, indices: list[int], now: float) -> None:
         if indices and not worker.has_open_primaries:
@@ -523,7 +557,10 @@ class Scheduler:
             share = self._queue.byte_counts[index] / primary.load
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
-            worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
+            if (worker := self._find_substitute(index)) not in slots or worker in attempts:
+                worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
+                if worker and not may_stream and self._placement.is_busy_elsewhere(worker):
+                    return  # The two workers only evaluate the retrains in different orders.
             if worker and (may_stream or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
@@ -570,6 +607,7 @@ class Scheduler:
         worker.start_work(now)
         worker.backups[index], self._backups.setdefault(index, {})[worker] = worker.allocation_number + 1, now
         worker.attempted_backups.add(index)
+        self._record_placement(self._placement.substitutes, index, worker)
         self._changed_workers[worker] = None
 
     def _end_backup(self, worker: Worker, index: int) -> None:

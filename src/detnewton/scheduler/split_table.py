@@ -66,6 +66,9 @@ class SplitTable:
             self._keys[index] = compute_split_key(self.tables[self.get_age(index)].snapshot, self.get_split(index))
         return self._keys.take(indices)
 
+    def get_key(self, index: int) -> int:
+        return int(self._keys.item(index) or self.get_keys([index])[0])
+
     def find_indices(self, keys: Iterable[int]) -> np.ndarray:
         """Return the sorted indices of those of `keys` that are in the table."""
         (known_keys, indices), values = self._key_index, np.fromiter(keys, np.uint64)

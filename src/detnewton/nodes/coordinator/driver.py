@@ -1,12 +1,15 @@
 """Runs a retrain's state machine in a thread, so that no planning or scheduling blocks the event loop."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest
@@ -47,7 +50,7 @@ _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
 
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
-"""Machines share a planner, so a cancelled one's last call must end before the next one's first."""
+"""Concurrent machines share a placement, and consecutive ones a planner, so their calls must not overlap."""
 
 
 class IdentityChangedError(Exception):
@@ -64,7 +67,9 @@ class MachineDriver:
         timing: TimingSettings,
         count_rejection: Callable[[RejectionReason], None],
         count_root_bytes: Callable[[int], None] | None = None,
+        priority: int = 0,
     ) -> None:
+        self._priority = priority
         self.machine: RetrainMachine | None = None
         self.progress: Progress | None = None
         self._decision: CloseRound | Finish | None = None
@@ -130,6 +135,7 @@ class MachineDriver:
             if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
                 adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
+        start = dataclasses.replace(start, priority=self._priority)
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
         self._suspended_sites = start.spec.suspended_sites
@@ -137,10 +143,17 @@ class MachineDriver:
             if worker.identity.site not in self._suspended_sites:
                 machine.members.connect_worker(worker.identity, time.monotonic())
         self.machine = machine
+        retrain = self._planner.slot, self._priority, machine.assignment.snapshots, machine.members.workers
+        _EXECUTOR.submit(self._planner.placement.add_retrain, *retrain)
         self._hub.set_assignment(machine.assignment)
         await run_until_first_exit(
             self._pass_instructions(machine), self._measure_splits(files), self._hash_files(files)
         )
+
+    def close(self) -> None:
+        """End the assignment."""
+        _EXECUTOR.submit(self._planner.placement.remove_retrain, self._planner.slot)
+        self._hub.set_assignment(None, self._planner.slot)
 
     async def _pass_instructions(self, machine: RetrainMachine) -> None:
         while True:
@@ -150,11 +163,11 @@ class MachineDriver:
                 match instruction:
                     case Allocate(allocations):
                         for count, allocation in enumerate(allocations, 1):
-                            self._hub.send_allocation(allocation)
+                            self._hub.send_allocation(replace(allocation, slot=self._planner.slot))
                             if count % _ALLOCATIONS_PER_YIELD == 0:
                                 await asyncio.sleep(0)
                     case Broadcast(request, reference_blob):
-                        self._hub.set_request(request, reference_blob)
+                        self._hub.set_request(replace(request, slot=self._planner.slot), reference_blob)
                     case Reply(replies):
                         self._send_replies(replies)
                     case Measure():
@@ -174,7 +187,7 @@ class MachineDriver:
                 self._hub.send_acknowledgement(reply)
             else:
                 self._count_rejection(reply.reason)
-                self._hub.send_rejection(reply)
+                self._hub.send_rejection(replace(reply, slot=self._planner.slot))
 
     def _step(self, machine: RetrainMachine, events: list[Event], now: float) -> list[Instruction]:
         """`events` are all those until `now`. At a later time, the machine would take its own backlog for silence."""

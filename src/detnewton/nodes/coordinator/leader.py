@@ -25,6 +25,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
+from detnewton.nodes.coordinator.drivers import Drivers
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.return_watch import wait_for_return
 from detnewton.nodes.coordinator.runner import RetrainRunner
@@ -47,7 +48,6 @@ from detnewton.retrain.messages import (
     list_senders,
     reject_contribution,
 )
-from detnewton.scheduler.planning import Planner
 from detnewton.security.tokens import TokenVerifier
 from detnewton.storage.archive.errors import CommitDelayedError
 from detnewton.storage.archive.log import VersionLog
@@ -105,8 +105,7 @@ class Leader:
         self._metrics = metrics
         self._schedule_problems: dict[str, str] = {}
         self._runner: RetrainRunner | None = None
-        self._driver: MachineDriver | None = None
-        self._planner = Planner()
+        self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
         self._delegator = ListingDelegator(self.hub)
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
@@ -114,18 +113,14 @@ class Leader:
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self.expected_workers:
             self.expected_workers.record_response(worker.identity.name)
-        if self._driver:
-            self._driver.connect_worker(worker.identity)
+        self._drivers.connect_worker(worker.identity)
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
             self.expected_workers.record_disconnect(worker)
         elif self._early_departures is not None:
             self._early_departures.append(worker)
-        if self.term and worker.identity.shard is None:
-            self._planner.memory_limits.record_departure(worker.identity.name)
-        if self._driver:
-            self._driver.add_event(lambda members, _: members.disconnect_worker(worker.identity.name))
+        self._drivers.disconnect_worker(worker.identity)
 
     def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
         rejections: list[Rejection] = []
@@ -134,9 +129,7 @@ class Leader:
                 self.expected_workers.record_response(worker)
         if isinstance(message, ListingReport):
             self._delegator.add_report(message)
-        elif self._driver:
-            self._driver.add_event(lambda members, now: members.handle_message(message, now))
-        elif isinstance(message, Submission):
+        elif not self._drivers.deliver_message(message) and isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
             rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
         for rejection in rejections:
@@ -218,7 +211,8 @@ class Leader:
             )
         finally:
             term.end("this replica is no longer the leader")
-            self.term, self._planner = None, Planner()
+            self.term = None
+            self._drivers.reset()
             self.hub.set_preload(None)
             self.hub.clear_references()
 
@@ -228,25 +222,24 @@ class Leader:
         raise TermEndedError(self._history.problem)
 
     async def _run_queue(self, term: LeaderTerm) -> None:
-        planner = self._planner
         while True:
             snapshot = term.state.preloaded_snapshot
             if running := term.state.list_running():
-                await self._run_attempt(term, running[0], planner)
+                await self._run_attempt(term, running[0])
                 continue
             self._clear_commit_problem()
             self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
-            watches = self._find_returned_data(term, planner), _wait_for_change(term, term.state)
+            watches = self._find_returned_data(term), _wait_for_change(term, term.state)
             if retrain_id := await run_until_first_exit(*watches):
                 await term.execute_plan(Observations(returned_ids={retrain_id}))
 
-    async def _find_returned_data(self, term: LeaderTerm, planner: Planner) -> str | None:
+    async def _find_returned_data(self, term: LeaderTerm) -> str | None:
         """Return the id of a partial retrain whose data has returned. The models take turns."""
         while partials := list_partial_retrains(term.state, self._config, time.time()):
             for partial in partials:
                 remaining_seconds = partial.requested_at + self._config.timing.deadline_seconds - time.time()
                 seconds = min(remaining_seconds, RETURN_WATCH_SECONDS if partials[1:] else math.inf)
-                with suppress(TimeoutError), self._use_driver(planner) as driver:
+                with suppress(TimeoutError), self._use_driver(partial.request.model) as driver:
                     async with asyncio.timeout(seconds):
                         with suppress(DetnewtonError):
                             if await wait_for_return(term, driver, partial):
@@ -255,24 +248,18 @@ class Leader:
         return await asyncio.Future[str]()
 
     @contextmanager
-    def _use_driver(self, planner: Planner) -> Iterator[MachineDriver]:
-        self._driver = MachineDriver(
-            self.hub, planner, self._config.timing, self._metrics.record_rejection, self._metrics.record_root_read
-        )
+    def _use_driver(self, model: str) -> Iterator[MachineDriver]:
         try:
-            with defer_full_collections():
-                yield self._driver
+            with defer_full_collections(), self._drivers.open_driver(model) as driver:
+                yield driver
         except IdentityChangedError as error:  # The retrain or the probe is still due, so it gets a new machine.
             logger.info("resuming from the last saved round", extra={"reason": str(error)})
-        finally:
-            self._driver = None
-            self.hub.set_assignment(None)
 
-    async def _run_attempt(self, term: LeaderTerm, retrain: Retrain, planner: Planner) -> None:
+    async def _run_attempt(self, term: LeaderTerm, retrain: Retrain) -> None:
         fields = {"retrain": retrain.id, "snapshot": retrain.request.snapshot.name, "attempt": retrain.attempt.number}
         logger.info("retrain started", extra=fields)
         try:
-            with self._use_driver(planner) as driver:
+            with self._use_driver(retrain.request.model) as driver:
                 self._runner = RetrainRunner(term, retrain, driver, self._handle_commit)
                 await self._runner.run()
         except UNAVAILABLE_ERRORS:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -25,6 +25,7 @@ from detnewton.retrain.messages import (
     Rejection,
     RejectionReason,
     RoundRequest,
+    RoundTag,
     Submission,
     WorkerMessage,
 )
@@ -46,8 +47,8 @@ _URGENT_DELAY_SECONDS = 0.005
 @dataclass
 class _RelayedWorker:
     site: str
-    allocation_number: int | None = None
-    has_primaries: bool = False
+    allocations: dict[str, tuple[int, bool]] = field(default_factory=dict)
+    """By slot: the number of the last one, and whether it has primary splits."""
 
 
 class Relay:
@@ -69,7 +70,8 @@ class Relay:
         self._workers: dict[str, _RelayedWorker] = {}
         self._reports: list[WorkerMessage] = []
         self._report_deadline = math.inf
-        self._aggregator: RoundAggregator | None = None
+        self._aggregators: dict[str, RoundAggregator] = {}
+        """By slot."""
         self._flush_timer: asyncio.TimerHandle | None = None
         self._flush_time = math.inf
         self._due_sums: asyncio.Queue[tuple[RoundAggregator, list[WorkerAnswer]]] = asyncio.Queue()
@@ -116,9 +118,9 @@ class Relay:
             await self._send_sum(*await self._due_sums.get())
 
     async def _send_sum(self, aggregator: RoundAggregator, answers: list[WorkerAnswer]) -> None:
-        if aggregator is self._aggregator:
+        if aggregator in self._aggregators.values():
             submission = await run_in_daemon_thread(combine_answers, aggregator.tag, answers, count_cores())
-            if aggregator is self._aggregator:
+            if aggregator in self._aggregators.values():
                 self.uplink.send_message(submission)
 
     # Events from the replicas.
@@ -130,30 +132,33 @@ class Relay:
     def handle_link_closed(self) -> None:
         self._release_workers_if_unavailable()
 
-    def handle_assignment(self, assignment: Assignment | None) -> None:
-        self._workers = {name: _RelayedWorker(state.site) for name, state in self._workers.items()}
-        self._reports.clear()
-        self._replace_aggregator(None)
-        self.hub.set_assignment(assignment)
+    def handle_assignment(self, assignment: Assignment | None, slot: str) -> None:
+        for state in self._workers.values():
+            state.allocations.pop(slot, None)
+        self._aggregators.pop(slot, None)
+        self.hub.set_assignment(assignment, slot)
 
     def handle_allocation(self, allocation: Allocation) -> None:
         state = self._workers.get(allocation.worker)
-        if state is not None and state.allocation_number != allocation.number:
-            state.allocation_number = allocation.number
-            state.has_primaries = any(task.role.is_primary for task in allocation.tasks)
+        summary = allocation.number, any(task.role.is_primary for task in allocation.tasks)
+        if state is not None and state.allocations.get(allocation.slot) != summary:
+            state.allocations[allocation.slot] = summary
             self.hub.send_allocation(allocation)
-            self._update_awaited(allocation.worker, state)
+            self._update_awaited(allocation.slot, {allocation.worker: state})
 
-    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
-        self._replace_aggregator(request)
-        self.hub.set_request(request, reference_blob)
+    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str) -> None:
+        self._aggregators.pop(slot, None)
+        if request is not None:
+            self._aggregators[slot] = RoundAggregator(request, time.monotonic())
+            self._update_awaited(slot, self._workers)
+        self.hub.set_request(request, reference_blob, slot)
 
     def handle_preload(self, preload: Preload) -> None:
         self.hub.set_preload(preload)
 
     def handle_rejection(self, rejection: Rejection) -> None:
-        if self._aggregator is not None and rejection.tag == self._aggregator.tag:
-            self._aggregator.handle_rejection(rejection, time.monotonic())
+        if aggregator := self._find_aggregator(rejection.tag):
+            aggregator.handle_rejection(rejection, time.monotonic())
             self._schedule_flush()
         if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
             self.hub.send_rejection(rejection)
@@ -180,8 +185,10 @@ class Relay:
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         name = worker.identity.name
-        self.hub.discard_allocation(name)  # The leader sends the newest one when the worker returns.
-        self._update_awaited(name, _RelayedWorker(self._workers.pop(name).site))
+        self.hub.discard_allocations(name)  # The leader sends the newest ones when the worker returns.
+        state = _RelayedWorker(self._workers.pop(name).site)
+        for slot in self._aggregators:
+            self._update_awaited(slot, {name: state})
         self._send_reports()
         self._send_to_replicas(encode_value(WorkerLeft(name)))
 
@@ -198,36 +205,36 @@ class Relay:
     def _handle_submission(self, submission: Submission) -> list[Rejection]:
         [contribution] = submission.contributions
         worker = contribution.worker
-        if self._aggregator is None or submission.tag != self._aggregator.tag:
+        if (aggregator := self._find_aggregator(submission.tag)) is None:
             if self.uplink.active_link is not None:  # The leader names the reason and counts it.
                 self._send_reports()
                 data = encode_value(msgspec.structs.replace(submission, hessian=None, id_sums=None))
-                self.uplink.active_link.channel.send(data, (Submission, worker))
+                self.uplink.active_link.channel.send(data, (Submission, worker, submission.tag.retrain_id))
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
             site = self._workers[worker].site
             answer = WorkerAnswer(contribution, submission.hessian, site, submission.parts[0], submission.id_sums)
-            reason = self._aggregator.add_answer(answer, time.monotonic())
+            reason = aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:
             return []
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
         return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
 
-    def _update_awaited(self, worker: str, state: _RelayedWorker) -> None:
-        if self._aggregator is not None:
-            self._aggregator.set_awaited(worker, state.site, state.has_primaries and self.hub.is_subscribed(worker))
-            self._schedule_flush()
+    def _find_aggregator(self, tag: RoundTag | None) -> RoundAggregator | None:
+        return next((aggregator for aggregator in self._aggregators.values() if aggregator.tag == tag), None)
 
-    def _replace_aggregator(self, request: RoundRequest | None) -> None:
-        self._aggregator = None if request is None else RoundAggregator(request, time.monotonic())
-        for worker, state in self._workers.items():
-            self._update_awaited(worker, state)
+    def _update_awaited(self, slot: str, workers: dict[str, _RelayedWorker]) -> None:
+        if aggregator := self._aggregators.get(slot):
+            for name, state in workers.items():
+                _, has_primaries = state.allocations.get(slot, (0, False))
+                aggregator.set_awaited(name, state.site, has_primaries and self.hub.is_subscribed(name))
+            self._schedule_flush()
 
     def _schedule_flush(self) -> None:
         """Flush now if anything is due. A timer that is set too early stays, and is set again when it fires."""
-        flush_time = min(self._report_deadline, self._aggregator.get_flush_time() if self._aggregator else math.inf)
+        flush_time = min([self._report_deadline, *(item.get_flush_time() for item in self._aggregators.values())])
         if flush_time >= self._flush_time:
             return
         if self._flush_timer is not None:
@@ -241,7 +248,7 @@ class Relay:
     def _flush_due_messages(self) -> None:
         self._flush_time = math.inf
         self._send_reports()
-        if (aggregator := self._aggregator) is not None:
+        for aggregator in self._aggregators.values():
             for answers in aggregator.take_due_groups(time.monotonic()):
                 if len(answers) > 1 and (answers[0].hessian is not None or answers[0].id_sums):
                     self._due_sums.put_nowait((aggregator, answers))

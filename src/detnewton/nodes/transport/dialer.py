@@ -34,6 +34,8 @@ from detnewton.retrain.messages import WorkerIdentity
 
 logger = logging.getLogger(__name__)
 
+_MAX_ANNOUNCED_REFERENCE_COUNT = 64
+"""A handshake's request line may have 8,190 bytes. The hub sends the other blobs again."""
 RELAY_HEARTBEAT = Heartbeat(interval_seconds=1.0, max_silent_intervals=3)
 """A worker that has lost a relay needs a new standby path. A stopped replica is replaced by an election."""
 _CONNECT_TIMEOUT_SECONDS = 10.0
@@ -159,7 +161,8 @@ class Dialer:
     async def _open_channel(
         self, url: str, heartbeat: Heartbeat, is_standby: bool, is_last_resort: bool
     ) -> MessageChannel[DownstreamMessage] | None:
-        query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(self._uplink.references)})
+        digests = list(self._uplink.references)[-_MAX_ANNOUNCED_REFERENCE_COUNT:]
+        query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(digests)})
         query |= {LAST_RESORT_PARAMETER: "1"} if is_last_resort else {}
         query[MAX_VERSION_PARAMETER] = str(get_supported_versions()[-1])
         try:

@@ -45,11 +45,15 @@ class Preload(msgspec.Struct, frozen=True, tag=True):
 
 
 class AssignmentCleared(msgspec.Struct, frozen=True, tag=True):
-    """The hub has no assignment and no request."""
+    """The hub has no assignment and no request, except in `remaining_slots`."""
+
+    remaining_slots: list[str] = []
 
 
 class RequestCleared(msgspec.Struct, frozen=True, tag=True):
     """The round is closed; the assignment stays."""
+
+    slot: str = ""
 
 
 class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
@@ -66,7 +70,7 @@ class VectorBlob(msgspec.Struct, frozen=True, tag=True):
 
 
 class VectorsMissing(msgspec.Struct, frozen=True, tag=True):
-    """Sent once for each request, on one path. The hub ignores the digests that its current request does not name."""
+    """Sent once for each request, on one path. The hub ignores the digests that no current request names."""
 
     digests: list[str]
 

@@ -3,8 +3,9 @@
 import contextlib
 import logging
 import time
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
@@ -40,7 +41,7 @@ from detnewton.nodes.transport.frames import (
     compute_upstream_limit,
     needs_reference,
 )
-from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT, ReferenceCache
+from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
 from detnewton.retrain.messages import (
     Acknowledgement,
@@ -102,8 +103,19 @@ def _identify_worker(claims: Claims | None, join: WorkerJoined) -> WorkerIdentit
     return None
 
 
+@dataclass
+class _Slot:
+    """The encoded messages of one retrain."""
+
+    assignment: bytes | None = None
+    allocations: dict[str, bytes] = field(default_factory=dict)
+    request: bytes | None = None
+    needs_reference: bool = False
+    vector_digests: frozenset[str] = frozenset()
+
+
 class Hub:
-    """Distributes the current assignment, allocations and request, also to later connections. No method blocks."""
+    """Distributes each slot's assignment, allocations and request, also to later connections. No method blocks."""
 
     def __init__(
         self,
@@ -122,19 +134,16 @@ class Hub:
         self._registry = Registry(listener.handle_connect, listener.handle_disconnect, self._record_conflict)
         self._replica_urls: bytes | None = None
         self._preload: bytes | None = None
-        self._assignment: bytes | None = None
-        self._allocations: dict[str, bytes] = {}
-        self._request: bytes | None = None
+        self._slots: dict[str, _Slot] = defaultdict(_Slot)
         self._epoch: int | None = None
         self._suspicion_factor = 1.0
         self._references = ReferenceCache()
         self._vectors: dict[str, bytes] = {}
-        """By digest: the encoded `VectorBlob` messages of the request."""
+        """By digest: the encoded `VectorBlob` messages of the requests."""
         self._unsynchronized_workers: set[str] = set()
         """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
         self._fallback_transfers: set[Connection] = set()
-        self._deferred_transfers: dict[Connection, str] = {}
-        self._request_needs_reference = False
+        self._deferred_transfers: dict[Connection, set[str]] = {}
         self._largest_dimension = self._id_sum_limit = 0
         self._next_warning_times: dict[RejectionReason, float] = {}
 
@@ -189,21 +198,24 @@ class Hub:
         if self._preload is not None:
             self._broadcast_message(self._preload, Preload)
 
-    def set_assignment(self, assignment: Assignment | None) -> None:
-        """Replace or clear the assignment, and clear the allocations and the request. Every worker reports again."""
-        self._assignment = None if assignment is None else encode_value(assignment)
-        self._allocations.clear()
-        self._unsynchronized_workers.clear()
-        self._request = None
-        self._references.set_requested_digest(None)
-        self._set_vectors({})
-        self._preload = None if assignment else self._preload
-        data = self._assignment or encode_value(AssignmentCleared())
+    def set_assignment(self, assignment: Assignment | None, slot: str = "") -> None:
+        """Replace the assignment of its slot, or clear `slot`. Its allocations and its request are cleared too."""
+        slot = assignment.slot if assignment else slot
+        self._slots.pop(slot, None)
+        if not self._slots:
+            self._unsynchronized_workers.clear()
+        self._references.set_requested_digest(None, slot)
+        self._update_vectors({})
+        if assignment:
+            self._slots[slot].assignment = data = encode_value(assignment)
+            self._preload = None
+        else:
+            data = self._encode_remaining_slots()
         for connection in self._registry.get_subscribers():
-            connection.channel.discard(RoundRequest)
+            connection.channel.discard((RoundRequest, slot))
             for worker in connection.authorized_workers:
-                connection.channel.discard((Allocation, worker))
-            connection.channel.send(data, Assignment)
+                connection.channel.discard((Allocation, slot, worker))
+            connection.channel.send(data, (Assignment, slot))
         if assignment is not None and assignment.epoch != self._epoch:
             self._epoch, self._suspicion_factor = assignment.epoch, assignment.suspicion_factor
             for connection in self._registry.connections:
@@ -217,24 +229,27 @@ class Hub:
 
         The allocations that are sent in one turn of the event loop reach a relay in shared frames.
         """
-        self._allocations[allocation.worker] = encode_value(allocation)
+        self._slots[allocation.slot].allocations[allocation.worker] = encode_value(allocation)
         for connection in self._registry.get_subscribed_routes(allocation.worker):
-            self._send_allocation(connection, allocation.worker)
+            self._send_allocations(connection, allocation.worker, [allocation.slot])
 
-    def discard_allocation(self, worker: str) -> None:
-        self._allocations.pop(worker, None)
+    def discard_allocations(self, worker: str) -> None:
+        for state in self._slots.values():
+            state.allocations.pop(worker, None)
 
-    def set_request(self, request: RoundRequest | None, reference_blob: bytes | None = None) -> None:
-        """Replace or clear the request. `reference_blob` is the one it names, and goes only to clients that lack it.
+    def set_request(self, request: RoundRequest | None, reference_blob: bytes | None = None, slot: str = "") -> None:
+        """Replace the request of its slot, or clear that of `slot`. `reference_blob` goes only to clients that lack it.
 
         The blob of a starting round may instead be given later, to `set_reference`.
         """
         digest = request.reference_digest if request else None
-        self._references.set_requested_digest(digest)
-        self._set_vectors(request.vectors if request else {})
+        state = self._slots[slot := request.slot if request else slot]
+        self._references.set_requested_digest(digest, slot)
+        state.vector_digests = frozenset(request.vectors if request else ())
+        self._update_vectors(request.vectors if request else {})
         if request is None:
-            self._request = None
-            self._broadcast_message(encode_value(RequestCleared()), RoundRequest)
+            state.request = None
+            self._broadcast_message(encode_value(RequestCleared(slot)), (RoundRequest, slot))
             return
         is_needed = needs_reference(request)
         if digest is not None and digest not in self._references:
@@ -242,12 +257,12 @@ class Hub:
                 self._store_reference(digest, reference_blob)
             elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
-        self._request, self._request_needs_reference = encode_value(request.strip_vectors()), is_needed
+        state.request, state.needs_reference = encode_value(request.strip_vectors()), is_needed
         if request.id_task:
             self._id_sum_limit = MAX_ID_SUM_BYTES
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.get_subscribers():
-            self._send_request(connection)
+            self._send_requests(connection, [slot])
 
     def set_reference(self, digest: str, blob: bytes) -> None:
         """Deliver a blob to the clients that lack it, and to those that connect while there is no assignment."""
@@ -280,12 +295,12 @@ class Hub:
         if isinstance(message, PathProbe) and message.worker in self._unsynchronized_workers:
             self._unsynchronized_workers.remove(message.worker)
             for connection in self._registry.get_subscribed_routes(message.worker):
-                self._send_allocation(connection, message.worker)
-                self._send_request(connection)
+                self._send_allocations(connection, message.worker, self._slots)
+                self._send_requests(connection, self._slots)
         for connection in self._registry.get_connections(message.worker):
             connection.send_path_message(message)
 
-    def _broadcast_message(self, data: bytes, key: type) -> None:
+    def _broadcast_message(self, data: bytes, key: Hashable) -> None:
         for connection in self._registry.get_subscribers():
             connection.channel.send(data, key)
 
@@ -297,35 +312,44 @@ class Hub:
         """Bring a new subscriber up to date."""
         if self._upstream and self._upstream.send_path_message(PathProbe(connection.client)):
             self._unsynchronized_workers.add(connection.client)
-        if self._assignment is not None:
-            connection.channel.send(self._assignment, Assignment)
+        for slot, state in self._slots.items():
+            if state.assignment is not None:
+                connection.channel.send(state.assignment, (Assignment, slot))
         for worker in connection.authorized_workers:
-            connection.channel.discard((Allocation, worker))  # An unsent one would precede the assignment.
+            for slot in self._slots:
+                connection.channel.discard((Allocation, slot, worker))  # An unsent one would precede the assignment.
             if connection in self._registry.get_subscribed_routes(worker):
-                self._send_allocation(connection, worker)
-        self._send_request(connection)
+                self._send_allocations(connection, worker, self._slots)
+        self._send_requests(connection, self._slots)
         if self._preload is not None:
             connection.channel.send(self._preload, Preload)
-        if self._assignment is None:
+        if not any(state.assignment for state in self._slots.values()):
             for digest in self._references:
                 self._send_reference(connection, digest)
 
-    def _send_allocation(self, connection: Connection, worker: str) -> None:
-        if worker in self._allocations and worker not in self._unsynchronized_workers:
-            connection.channel.send(self._allocations[worker], (Allocation, worker), keeps_position=True)
+    def _encode_remaining_slots(self) -> bytes:
+        return encode_value(AssignmentCleared([slot for slot, state in self._slots.items() if state.assignment]))
 
-    def _send_request(self, connection: Connection) -> None:
-        if self._request is None or connection.client in self._unsynchronized_workers:
-            return
-        if self._request_needs_reference:
-            self._send_reference(connection, self._references.requested_digest)
-            if self._references.requested_digest not in connection.reference_digests:
-                return
-        connection.channel.send(self._request, RoundRequest)
-        self._send_reference(connection, self._references.requested_digest)
+    def _send_allocations(self, connection: Connection, worker: str, slots: Iterable[str]) -> None:
+        for slot in () if worker in self._unsynchronized_workers else slots:
+            if data := self._slots[slot].allocations.get(worker):
+                connection.channel.send(data, (Allocation, slot, worker), keeps_position=True)
 
-    def _set_vectors(self, vectors: dict[str, bytes]) -> None:
-        for digest in self._vectors.keys() - vectors.keys():
+    def _send_requests(self, connection: Connection, slots: Iterable[str]) -> None:
+        for slot in () if connection.client in self._unsynchronized_workers else slots:
+            state, digest = self._slots[slot], self._references.requested_digests.get(slot)
+            if state.request is None:
+                continue
+            if state.needs_reference:
+                self._send_reference(connection, digest)
+                if digest not in connection.reference_digests:
+                    continue
+            connection.channel.send(state.request, (RoundRequest, slot))
+            self._send_reference(connection, digest)
+
+    def _update_vectors(self, vectors: dict[str, bytes]) -> None:
+        """Add `vectors`, and drop those that no request names."""
+        for digest in set(self._vectors).difference(*(state.vector_digests for state in self._slots.values())):
             del self._vectors[digest]
             for connection in self._registry.connections:
                 connection.channel.discard((VectorBlob, digest))
@@ -341,9 +365,9 @@ class Hub:
     def _send_reference(self, connection: Connection, digest: str | None) -> None:
         if digest is None or digest not in self._references or digest in connection.reference_digests:
             return
-        if connection.is_fallback:
+        if connection.is_fallback and connection not in self._fallback_transfers:
             if len(self._fallback_transfers) >= MAX_FALLBACK_TRANSFER_COUNT:
-                self._deferred_transfers[connection] = digest
+                self._deferred_transfers.setdefault(connection, set()).add(digest)
                 return
             self._fallback_transfers.add(connection)
         connection.reference_digests.add(digest)
@@ -353,11 +377,11 @@ class Hub:
         self._fallback_transfers.discard(ended)
         while self._deferred_transfers and len(self._fallback_transfers) < MAX_FALLBACK_TRANSFER_COUNT:
             connection = next(iter(self._deferred_transfers))
-            digest = self._deferred_transfers.pop(connection)
+            digests = self._deferred_transfers.pop(connection)
             if connection.is_subscribed and connection in self._registry.connections:
-                if self._request_needs_reference:
-                    self._send_request(connection)
-                self._send_reference(connection, digest)
+                self._send_requests(connection, [slot for slot, state in self._slots.items() if state.needs_reference])
+                for digest in digests:
+                    self._send_reference(connection, digest)
 
     def _handle_stall(self, connection: Connection) -> None:
         """The client cannot detect the loss of a message that it never received, so it is told over a standby path."""
@@ -481,13 +505,13 @@ class Hub:
             for rejection in self._check_identities(connection, message) or self._listener.handle_message(message):
                 connection.send_reply(rejection)
         elif isinstance(message, ReferenceHeld):
-            if len(connection.reference_digests) < 2 * MAX_REFERENCE_COUNT:
+            if len(connection.reference_digests) < 2 * self._references.capacity:
                 connection.reference_digests.add(message.digest)
             self._end_fallback_transfer(connection)
         elif isinstance(message, ReferenceMissing):
             connection.reference_digests.discard(message.digest)
-            if message.digest == self._references.requested_digest:
-                self._send_request(connection)
+            digests = self._references.requested_digests
+            self._send_requests(connection, [slot for slot in self._slots if digests.get(slot) == message.digest])
         elif isinstance(message, VectorsMissing):
             for digest in self._vectors.keys() & message.digests:
                 connection.channel.send(self._vectors[digest], (VectorBlob, digest), keeps_position=True)
@@ -516,7 +540,7 @@ class Hub:
             self._upstream.announce_worker(connection.client)
         if isinstance(message, Subscribe):
             connection.reference_digests = set(message.reference_digests)
-            connection.channel.send(encode_value(AssignmentCleared()), Assignment)  # An assignment replaces it.
+            connection.channel.send(self._encode_remaining_slots(), AssignmentCleared)
             self._send_state(connection)
 
     def _admit_relayed_worker(self, connection: Connection, join: WorkerJoined) -> None:
@@ -524,7 +548,7 @@ class Hub:
         if identity is None:
             self._record_unauthorized(f"relay {connection.client!r} presented an invalid or revoked worker token")
         elif self._registry.add_worker(connection, identity, join) and connection.is_subscribed and not join.is_standby:
-            self._send_allocation(connection, identity.name)
+            self._send_allocations(connection, identity.name, self._slots)
 
     def _check_identities(self, connection: Connection, message: WorkerMessage) -> list[Rejection]:
         """Return the rejections of a message that names a worker for which the connection cannot speak."""

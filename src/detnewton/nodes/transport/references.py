@@ -9,11 +9,18 @@ MAX_REFERENCE_COUNT = 4
 class ReferenceCache(OrderedDict[str, bytes]):
     """By digest, least recently used first."""
 
-    requested_digest: str | None = None
-    """Of the current request. It is never evicted."""
+    def __init__(self) -> None:
+        super().__init__()
+        self.requested_digests: dict[str, str | None] = {}
+        """By slot: that of its current request, which is never evicted."""
 
-    def set_requested_digest(self, digest: str | None) -> None:
-        self.requested_digest = digest
+    @property
+    def capacity(self) -> int:
+        """Each further slot needs its reference, and the one that replaces it."""
+        return MAX_REFERENCE_COUNT + 2 * max(len(self.requested_digests) - 1, 0)
+
+    def set_requested_digest(self, digest: str | None, slot: str = "") -> None:
+        self.requested_digests[slot] = digest
         if digest and digest in self:
             self.move_to_end(digest)
 
@@ -21,8 +28,8 @@ class ReferenceCache(OrderedDict[str, bytes]):
         """Return the digest that was evicted, if any."""
         self[digest] = blob
         self.move_to_end(digest)
-        if len(self) <= MAX_REFERENCE_COUNT:
+        if len(self) <= self.capacity:
             return None
-        evicted_digest = next(key for key in self if key != self.requested_digest)
+        evicted_digest = next(key for key in self if key not in self.requested_digests.values())
         del self[evicted_digest]
         return evicted_digest

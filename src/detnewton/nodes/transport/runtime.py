@@ -15,6 +15,8 @@ _SWITCH_INTERVAL_SECONDS = 0.001
 """After each system call, the event loop waits this long for a thread that computes in Python."""
 _GC_THRESHOLDS = 20_000, 1, 50
 """The first is above the number of objects that a round keeps alive on a hub. The second keeps collections short."""
+_deferrals: list[None] = []
+"""One item for each open `defer_full_collections`."""
 
 
 def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
@@ -36,11 +38,14 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
 @contextlib.contextmanager
 def defer_full_collections() -> Iterator[None]:
     """A full garbage collection stops every thread, for over a second with 500,000 files."""
+    _deferrals.append(None)
     gc.set_threshold(*_GC_THRESHOLDS[:2], 100 * _GC_THRESHOLDS[2])
     try:
         yield
     finally:
-        gc.set_threshold(*_GC_THRESHOLDS)
+        _deferrals.pop()
+        if not _deferrals:
+            gc.set_threshold(*_GC_THRESHOLDS)
 
 
 def raise_descriptor_limit() -> None:

@@ -57,6 +57,18 @@ _PROBE_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(eq=False)
+class SlotState:
+    """What a hub has sent for one retrain."""
+
+    assignment: Assignment
+    request: RoundRequest | None = None
+    fetched_request: RoundRequest | None = None
+    """The last one whose missing vectors were asked for."""
+    delivered_request: RoundRequest | None = None
+    allocations: dict[str, Allocation] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
 class Link:
     """An open connection to one hub, and that hub's current state."""
 
@@ -71,11 +83,10 @@ class Link:
     epoch: int | None = None
     """Of the hub's latest assignment, also on a standby link."""
     replica_generation: int = 0
-    assignment: Assignment | None = None
-    request: RoundRequest | None = None
-    fetched_request: RoundRequest | None = None
-    """The last one whose missing vectors were asked for."""
-    allocations: dict[str, Allocation] = field(default_factory=dict)
+    slots: dict[str, SlotState] = field(default_factory=dict)
+
+    def get_assignments(self) -> dict[str, Assignment]:
+        return {slot: state.assignment for slot, state in self.slots.items()}
 
 
 class UplinkListener(Protocol):
@@ -85,12 +96,12 @@ class UplinkListener(Protocol):
 
     def handle_link_closed(self) -> None: ...
 
-    def handle_assignment(self, assignment: Assignment | None) -> None:
+    def handle_assignment(self, assignment: Assignment | None, slot: str) -> None:
         """Repeated after a change of path: reports must be sent again, and the allocation and the request follow."""
 
     def handle_allocation(self, allocation: Allocation) -> None: ...
 
-    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
+    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str) -> None:
         """`reference_blob` is None in the starting round, even if `request` names one."""
 
     def handle_preload(self, preload: Preload) -> None: ...
@@ -118,16 +129,15 @@ def _is_preferred(link: Link, other: Link) -> bool:
     return link.group == other.group and link.rank < other.rank
 
 
-def _discard_older_state(link: Link, previous: Link) -> None:
-    """Remove from `link` what `previous` has superseded. The newer state is still in transit on `link`."""
+def _discard_older_state(state: SlotState, previous: SlotState) -> None:
+    """Remove from `state` what `previous` has superseded on another link. The newer messages are still in transit."""
     # The round number falls when a retrain repeats its profile round or starts again. New allocations precede that.
-    is_ahead = any(item.number > previous.allocations.get(name, item).number for name, item in link.allocations.items())
-    if link.request and previous.request and link.request.tag.round_number < previous.request.tag.round_number:
-        link.request = link.request if is_ahead else None
-    link.allocations = {
-        worker: allocation
-        for worker, allocation in link.allocations.items()
-        if allocation.number >= previous.allocations.get(worker, allocation).number
+    allocations = state.allocations.items()
+    is_ahead = any(item.number > previous.allocations.get(name, item).number for name, item in allocations)
+    if state.request and previous.request and state.request.tag.round_number < previous.request.tag.round_number:
+        state.request = state.request if is_ahead else None
+    state.allocations = {
+        name: item for name, item in allocations if item.number >= previous.allocations.get(name, item).number
     }
 
 
@@ -160,10 +170,11 @@ class Uplink:
         self._probe_timer: asyncio.TimerHandle | None = None
         self._listener = listener
         self._suspicion_factor = 1.0
-        self._assignment: Assignment | None = None
-        self._request: RoundRequest | None = None
+        self._slots: dict[str, SlotState] = {}
+        """Those whose assignments the listener has."""
         self._vectors: dict[str, bytes] = {}
-        """Those of the last request. They outlast a failover."""
+        self._vector_digests: dict[str, set[str]] = {}
+        """By slot: those of its last request. They outlast a failover."""
         self._minimum_epoch = 0
         self._stale_epoch_timeout_seconds = stale_epoch_timeout_seconds
         self._epoch_timer: asyncio.TimerHandle | None = None
@@ -226,25 +237,25 @@ class Uplink:
                 case _ if not link.is_subscribed:
                     pass  # The hub sent it before it received `Unsubscribe`.
                 case Assignment():
-                    link.assignment, link.request, link.allocations = message, None, {}
+                    if message.epoch != next(iter(link.slots.values()), SlotState(message)).assignment.epoch:
+                        link.slots = {}
+                    link.slots[message.slot] = SlotState(message)
                     link.epoch, link.is_awaiting_state = message.epoch, False
                     self._suspicion_factor = message.suspicion_factor
                     if link.is_suspected and (self.active_link is None or message.epoch > self._minimum_epoch):
                         self._restore_link(link)
                 case AssignmentCleared():
-                    link.assignment, link.request, link.allocations = None, None, {}
-                    link.is_awaiting_state = False
-                case Allocation():
+                    link.slots = {slot: link.slots[slot] for slot in message.remaining_slots if slot in link.slots}
+                    link.is_awaiting_state &= bool(message.remaining_slots)
+                case Allocation() if message.slot in link.slots:
                     self._store_allocation(link, message)
-                case RoundRequest():
-                    link.request = message
-                case RequestCleared():
-                    link.request = None
+                case RoundRequest() | RequestCleared() if message.slot in link.slots:
+                    link.slots[message.slot].request = message if isinstance(message, RoundRequest) else None
                 case Preload():
                     self._select_link()  # An assignment that precedes the hint must not cancel it.
                     self._listener.handle_preload(message)
         self._select_link()
-        self._deliver_request(link)
+        self._deliver_requests(link)
 
     def _store_replica_urls(self, link: Link, message: ReplicaUrls) -> None:
         """Only open links count, because the generations of a restored deployment start again."""
@@ -255,21 +266,21 @@ class Uplink:
             self.link_changes.notify_waiters()
 
     def _reaches_leader(self, link: Link) -> bool:
-        return self._assignment is not None and link.epoch == self._assignment.epoch
+        return any(link.epoch == state.assignment.epoch for state in self._slots.values())
 
     def _handle_path_message(self, link: Link, message: PathMessage) -> None:
         self._select_link()
         active = self.active_link
         if message.worker != self.worker_name:
             if link is active:
-                self._deliver_request(link)
+                self._deliver_requests(link)
                 self._on_path_message(message)
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
                 self.suspect_links([other for other in self.links if _is_preferred(other, link)])
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
-            active and _is_preferred(link, active) and link.assignment != active.assignment
+            active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
         ):
             self._restore_link(link)
 
@@ -301,13 +312,14 @@ class Uplink:
                 logger.info("%s the standby connection to %s", "using" if is_needed else "releasing", link.url)
                 link.is_subscribed = link.is_awaiting_state = is_needed
                 link.channel.send(encode_value(Subscribe(list(self.references)) if is_needed else Unsubscribe()))
-                link.assignment = None
+                link.slots = {}
         self._select_link()
         self.link_changes.notify_waiters()
 
     def _store_allocation(self, link: Link, allocation: Allocation) -> None:
-        self._select_link()
-        link.allocations[allocation.worker] = allocation
+        if (state := link.slots[allocation.slot]) is not self._slots.get(allocation.slot):
+            self._select_link()
+        state.allocations[allocation.worker] = allocation
         if link is self.active_link:
             self._listener.handle_allocation(allocation)
 
@@ -327,50 +339,63 @@ class Uplink:
         links = sorted((link for link in self.links if not link.is_suspected), key=_get_rank)
         if previous in self.links and previous.is_suspected:
             links.append(previous)
-        epochs = {link: link.assignment.epoch for link in links if link.assignment is not None}
+        epochs = {link: next(iter(link.slots.values())).assignment.epoch for link in links if link.slots}
         self._minimum_epoch = max([self._minimum_epoch, *epochs.values()])
         link = next((link for link, epoch in epochs.items() if epoch == self._minimum_epoch), None)
-        assignment = link.assignment if link else None
-        self.active_link = link
-        if assignment is self._assignment:
+        self.active_link, slots = link, link.slots if link else {}
+        if slots == self._slots:
             return
         if link is None and any(other.is_awaiting_state and self._reaches_leader(other) for other in links):
             return
-        if link and previous and link is not previous and assignment == self._assignment:
-            _discard_older_state(link, previous)
-        self._assignment, self._request = assignment, None
+        previous_slots, self._slots = self._slots, dict(slots)
         if self._epoch_timer is not None:
             self._epoch_timer.cancel()
         if link is None:
             loop = asyncio.get_running_loop()
             self._epoch_timer = loop.call_later(self._stale_epoch_timeout_seconds, self._reset_minimum_epoch)
-        self._listener.handle_assignment(assignment)
-        if link is not None:
-            for allocation in link.allocations.values():
+        for slot in previous_slots.keys() - slots.keys():
+            self.references.set_requested_digest(None, slot)
+            self._listener.handle_assignment(None, slot)
+        for slot, state in self._slots.items():
+            if state is (old_state := previous_slots.get(slot)):
+                continue
+            if old_state and previous and link is not previous and state.assignment == old_state.assignment:
+                _discard_older_state(state, old_state)
+            state.delivered_request = None
+            self._listener.handle_assignment(state.assignment, slot)
+            for allocation in state.allocations.values():
                 self._listener.handle_allocation(allocation)
-            self._deliver_request(link)
+        if link is not None:
+            self._deliver_requests(link)
 
     def _reset_minimum_epoch(self) -> None:
         self._minimum_epoch, self._vectors = 0, {}
         self._select_link()
 
-    def _deliver_request(self, link: Link) -> None:
-        request = link.request
-        if link is not self.active_link or request is self._request:
-            return
+    def _deliver_requests(self, link: Link) -> None:
+        for slot, state in link.slots.items() if link is self.active_link else ():
+            if state.request is not state.delivered_request:
+                self._deliver_request(link, slot, state)
+
+    def _deliver_request(self, link: Link, slot: str, state: SlotState) -> None:
+        request = state.request
         digest = request.reference_digest if request and needs_reference(request) else None
-        self.references.set_requested_digest(request.reference_digest if request else None)
+        self.references.set_requested_digest(request.reference_digest if request else None, slot)
         if digest is not None and digest not in self.references:
-            link.channel.send(encode_value(ReferenceMissing(digest)), ReferenceMissing)
-            link.request = self._request = None  # The hub repeats the request after the blob.
+            link.channel.send(encode_value(ReferenceMissing(digest)), (ReferenceMissing, slot))
+            state.request = state.delivered_request = None  # The hub repeats the request after the blob.
             return
-        if request and (missing_digests := sorted(request.vectors.keys() - self._vectors.keys())):
-            if link.fetched_request is not request:
-                link.fetched_request = request
-                link.channel.send(encode_value(VectorsMissing(missing_digests)), VectorsMissing)
-            return
-        self._request = request
         if request:
-            self._vectors = {digest: self._vectors[digest] for digest in request.vectors}
-            request = replace(request, vectors=dict(self._vectors)) if request.vectors else request
-        self._listener.handle_request(request, self.references[digest] if digest else None)
+            self._vector_digests[slot] = set(request.vectors)
+        if request and (missing_digests := sorted(request.vectors.keys() - self._vectors.keys())):
+            if state.fetched_request is not request:
+                state.fetched_request = request
+                link.channel.send(encode_value(VectorsMissing(missing_digests)), (VectorsMissing, slot))
+            return
+        state.delivered_request = request
+        if request:
+            digests = {digest for name in link.slots for digest in self._vector_digests.get(name, ())}
+            self._vectors = {digest: self._vectors[digest] for digest in digests & self._vectors.keys()}
+            if request.vectors:
+                request = replace(request, vectors={digest: self._vectors[digest] for digest in request.vectors})
+        self._listener.handle_request(request, self.references[digest] if digest else None, slot)

@@ -124,7 +124,7 @@ class SplitHost:
 
     def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey) -> None:
         assignment = self._assignment
-        self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.model, assignment.has_local_steps)
+        self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.slot, assignment.has_local_steps)
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
         self._pipeline.expected_byte_count = expected_byte_count

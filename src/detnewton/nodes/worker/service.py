@@ -69,7 +69,7 @@ class WorkerService:
     def handle_link_closed(self) -> None:
         """The uplink reports the loss of the assignment by itself."""
 
-    def handle_assignment(self, assignment: Assignment | None) -> None:
+    def handle_assignment(self, assignment: Assignment | None, slot: str) -> None:
         if not self._is_assigned and (byte_count := self._pipeline.read_byte_count - self._idle_start_byte_count):
             logger.info("read between retrains", extra={"byte_count": byte_count})
         self._idle_start_byte_count = self._pipeline.read_byte_count
@@ -94,7 +94,7 @@ class WorkerService:
     def handle_allocation(self, allocation: Allocation) -> None:
         self._apply_event(lambda session: session.handle_allocation(allocation))
 
-    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
+    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str = "") -> None:
         self._apply_event(lambda session: session.handle_request(request, reference_blob, time.monotonic()))
 
     def handle_preload(self, preload: Preload) -> None:

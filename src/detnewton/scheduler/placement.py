@@ -1,0 +1,47 @@
+"""What the schedulers of concurrent retrains share, so that one worker reads a split for all of them.
+
+It holds only preferences: each scheduler applies its own rules to the worker. See journal/shared-reads.md.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from detnewton.scheduler.workers import Worker
+
+
+class _Retrain(NamedTuple):
+    priority: int
+    snapshots: list[str]
+    workers: Mapping[str, Worker]
+
+
+class Placement:
+    def __init__(self) -> None:
+        self.primaries: dict[str, dict[int, str]] = {}
+        """By running retrains' snapshot and by split key: the worker to which a scheduler has last dealt the split."""
+        self.substitutes: dict[str, dict[int, str]] = {}
+        """The same for the last backup or successor."""
+        self._retrains: dict[str, _Retrain] = {}
+
+    @property
+    def is_shared(self) -> bool:
+        return len(self._retrains) > 1
+
+    def add_retrain(self, slot: str, priority: int, snapshots: list[str], workers: Mapping[str, Worker]) -> None:
+        self._retrains[slot] = _Retrain(priority, snapshots, workers)
+        self._update_snapshots()
+
+    def remove_retrain(self, slot: str) -> None:
+        self._retrains.pop(slot, None)
+        self._update_snapshots()
+
+    def is_busy_elsewhere(self, worker: Worker) -> bool:
+        """Return whether one retrain's `worker` advances another retrain of at least that one's priority."""
+        states = {item.workers.get(worker.name): item.priority for item in self._retrains.values()}
+        priority = states.pop(worker, 0)
+        return any(other and states[other] >= priority and other.has_work and not other.is_stalled for other in states)
+
+    def _update_snapshots(self) -> None:
+        names = {name for retrain in self._retrains.values() for name in retrain.snapshots}
+        self.primaries = {name: self.primaries.get(name, {}) for name in names}
+        self.substitutes = {name: self.substitutes.get(name, {}) for name in names}
