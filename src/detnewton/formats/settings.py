@@ -10,6 +10,8 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from detnewton.cell_text import fold_name
+from detnewton.row_filter.parser import parse_filter
+from detnewton.row_filter.tree import RowFilter
 
 MAX_FEATURE_COUNT = 4096
 DEFAULT_MAX_IDS = 2**24
@@ -88,15 +90,23 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """Pairs of columns `A:B`. Each pair of their values, or of their buckets, has a coefficient."""
     bucket: tuple[str, ...] | UnsetType = UNSET
     """Names or glob patterns of the numeric features that also have a coefficient for each quantile bucket."""
+    where: str | UnsetType = UNSET
+    """A condition in SQL's syntax. A row for which it is not true has no effect."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.where is not UNSET:
+            parse_filter(self.where)
         for pair in self.cross or ():
             names = list(map(fold_name, pair.split(":")))
             if len(names) != 2 or not all(names) or names[0] == names[1]:
                 raise ValueError(f"cross must name two different columns as A:B, got {pair!r}")
             if fold_name(self.label) in names:
                 raise ValueError(f"cross {pair!r} must not use the label")
+
+    @property
+    def row_filter(self) -> RowFilter | None:
+        return None if self.where is UNSET else parse_filter(self.where)
 
     @property
     def needs_encoding(self) -> bool:
