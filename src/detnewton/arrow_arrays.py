@@ -42,6 +42,14 @@ def convert_to_arrow(values: np.ndarray) -> pa.Array:
     return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
 
 
+def mask_column(column: pa.ChunkedArray, is_kept: np.ndarray) -> pa.ChunkedArray:
+    """Return `column` with a null wherever `is_kept` is False."""
+    if column.type in (pa.string_view(), pa.binary_view()):  # `take` has no kernel for them.
+        column = column.cast(pa.large_string() if column.type == pa.string_view() else pa.large_binary())
+    buffers = np.packbits(is_kept, bitorder="little"), np.arange(len(column))
+    return column.take(pa.Array.from_buffers(pa.int64(), len(column), list(map(pa.py_buffer, buffers))))
+
+
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:
     """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
     values = np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)

@@ -98,6 +98,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """By categorical column that has any: the share of the training rows, by weight, that were folded into `other`."""
     ids: IdCoefficients | msgspec.UnsetType = msgspec.UNSET
     """Those of `encoding.id_fields`."""
+    where: str | msgspec.UnsetType = msgspec.UNSET
+    """The condition that selected the training rows. Evaluation applies it, and scoring does not."""
     format_version: int = MODEL_FORMAT_VERSION
     """2 is raised to 3, 4 or 5 if the other fields require it."""
 

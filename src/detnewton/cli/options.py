@@ -147,6 +147,9 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--label", metavar="COLUMN", help="0/1, -1/+1 or boolean labels (default: label)")
     group.add_argument("--weight", metavar="COLUMN", help="sample weights")
     group.add_argument("--offset", metavar="COLUMN", help="values added to the log-odds")
+    group.add_argument(
+        "--where", metavar="CONDITION", help="use only these rows, as in \"country = 'de' AND click = 1\" (SQL syntax)"
+    )
     for option, text in (
         ("--features", "comma-separated names or glob patterns (default: all other columns)"),
         ("--exclude", "comma-separated names or glob patterns that are not features"),

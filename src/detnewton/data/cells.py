@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache, partial
 from itertools import starmap
 from typing import Any
 
@@ -33,9 +34,12 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
 
     A null, or text that stands for one, is NaN if `allows_missing` is set, and is refused otherwise.
     Integers whose differences float64 rounds are reported as a convention, because all rows together decide on them.
+    An invalid cell of an unselected row becomes NaN if `allows_missing` is set, and 0 otherwise.
     """
     values = _convert_to_floats(column, name, span, allows_missing)
     report_rounded_integers(column, values, name, span)
+    if span.selection and not (is_kept := _find_finite(values) | span.is_selected).all():
+        return np.where(is_kept, values, np.nan if allows_missing else 0.0)
     return values
 
 
@@ -46,8 +50,8 @@ def _convert_to_floats(column: pa.ChunkedArray, name: str, span: RowSpan, allows
             return _parse_text(convert_to_text(column), name, span, allows_missing)
         column = _cast_to_float(column.cast(value_type))
     if column.null_count:
-        if not allows_missing:
-            raise describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
+        if not allows_missing and (index := span.find_selected_row(_convert_mask(column.is_null()))) is not None:
+            raise describe_cell(name, span, index, "the cell is null")
         column = column.cast(pa.float32() if column.type == pa.float32() else pa.float64(), safe=False)
     dtype = _NUMPY_TYPES[column.type.id]
     chunks = [convert_to_numpy(chunk, dtype, np.nan) for chunk in column.chunks if len(chunk)]
@@ -73,30 +77,40 @@ def read_labels(span: RowSpan, name: str) -> np.ndarray:
 def read_weights(span: RowSpan, name: str) -> np.ndarray:
     values = read_finite_values(span, name)
     _check_cells(values >= 0, values, name, span, "a weight must not be negative")
-    return values.astype(np.float64)
+    return (np.maximum(values, 0) if span.selection else values).astype(np.float64)
 
 
 def check_finite(values: np.ndarray, name: str, span: RowSpan) -> None:
-    is_valid = np.abs(values) <= min(MAX_MAGNITUDE, float(np.finfo(values.dtype).max))
+    is_valid = _find_finite(values)
     _check_cells(is_valid, values, name, span, f"a value must be finite and at most {MAX_MAGNITUDE} in magnitude")
 
 
+def _find_finite(values: np.ndarray) -> np.ndarray:
+    return np.asarray(np.abs(values) <= min(MAX_MAGNITUDE, float(np.finfo(values.dtype).max)))
+
+
+def _convert_mask(mask: pa.ChunkedArray) -> np.ndarray:
+    return convert_to_numpy(mask.cast(pa.uint8()).combine_chunks(), np.dtype(bool), False)
+
+
 def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str) -> None:
-    if not is_valid.all():
-        index = int(is_valid.argmin())
+    if not is_valid.all() and (index := span.find_selected_row(~is_valid)) is not None:
         raise describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
 
 
 def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[Iterator[Any], np.ndarray]:
     """Return `factorize_column`. Its values raise `InputError` if a CSV file was not decoded with its own encoding."""
     values, indices = factorize_column(column)
+    count_rows = cache(partial(span.count_selected_indices, indices))
 
     def decode_text(index: int, value: Any) -> Any:
         try:
             return value and value.decode()
         except UnicodeDecodeError:
+            if span.selection and not count_rows()[index : index + 1].any():
+                return None
             cause = f"{value[:80]!r} is not UTF-8: {ENCODING_ADVICE}"
-            raise describe_cell(name, span, int((indices == index).argmax()), cause) from None
+            raise describe_cell(name, span, span.find_selected_row(indices == index) or 0, cause) from None
 
     return starmap(decode_text, enumerate(values)) if span.text_source else values, indices
 
@@ -129,20 +143,23 @@ def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missin
     mask = pc.and_kleene(column.is_valid(), pc.match_substring_regex(column, f"^{pattern}$"))
     distinct, indices = factorize_column(column.filter(pc.invert(mask)))
     texts = [(value or b"").decode(errors="replace") for value in distinct]
-    is_plain = convert_to_numpy(mask.cast(pa.uint8()).combine_chunks(), np.dtype(bool), False)
-    numbers = np.empty(len(texts))
+    is_plain, row_indices = _convert_mask(mask), np.full(len(column), len(texts))
+    row_indices[~is_plain] = indices
+    numbers, counts = np.full(len(texts), np.nan), np.bincount(span.take_selected(row_indices), minlength=len(texts))
     for index, text in enumerate(texts):
         try:
             numbers[index] = parse_number(text, decimal)
         except ValueError as error:
+            if not counts[index]:
+                continue
             is_dialect = span.text_source and (context.text_format.decimal or isinstance(error, AmbiguousNumberError))
             remedy = DECIMAL_ADVICE if is_dialect else "correct it or exclude the column"
-            row = np.flatnonzero(~is_plain)[(indices == index).argmax()]
-            raise describe_cell(name, span, int(row), f"{error}; {remedy}") from None
+            row = span.find_selected_row(row_indices == index) or 0
+            raise describe_cell(name, span, row, f"{error}; {remedy}") from None
     values = np.empty(len(column))
     values[is_plain], values[~is_plain] = _cast_plain_numbers(column.filter(mask), decimal), numbers[indices]
-    if not allows_missing and (is_missing := np.isnan(values)).any():
-        text = column[row_index := int(is_missing.argmax())].as_py()
+    if not allows_missing and (row_index := span.find_selected_row(np.isnan(values))) is not None:
+        text = column[row_index].as_py()
         raise describe_cell(name, span, row_index, f"expected a number, got {text!r}" if text else "the cell is empty")
     return values
 

@@ -9,7 +9,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xxhash
@@ -18,9 +18,10 @@ from detnewton.data import cells
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.roles import RoleReader
 from detnewton.data.segment_columns import join_segment_parts, read_segment_parts
+from detnewton.data.selection import select_span
 from detnewton.data.table_file import BATCH_ROW_COUNT, RowSpan
 from detnewton.formats.conventions import Convention
-from detnewton.formats.splits import SplitSummary
+from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
@@ -31,6 +32,7 @@ from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
+from detnewton.row_filter.tree import RowFilter
 
 _TASK_BYTES = 15 * 2**20
 """Of loaded rows. A thread reads about as much of the file at once."""
@@ -100,16 +102,25 @@ class Segment:
         return range(self.span.first_row, self.span.first_row + self.span.row_count)
 
     @property
+    def is_selected(self) -> np.ndarray:
+        return np.ones(self.span.row_count, bool) if (mask := self.span.is_selected) is None else mask
+
+    @property
     def peak_byte_count(self) -> int:
         byte_count = self.span.row_count * (self.plan.row_byte_count + self.plan.buffer_row_byte_count)
         byte_count += int(self.span.row_count * self.list_length * _LOADING_ENTRY_BYTES)
         return byte_count + max(self.span.row_count - _SHORT_CHUNK_ROW_COUNT, 0) * _LONG_CHUNK_ROW_BYTES
 
+    def select_rows(self, row_filter: RowFilter | None) -> "Segment":
+        with translate_read_errors(self.context):
+            return replace(self, span=select_span(self.span, row_filter))
+
     def read_roles(self) -> tuple[np.ndarray, ...]:
-        """Return the labels, the weights, the offsets, and which rows are held out."""
+        """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
-            return *roles, sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            return *roles, is_held_out & self.is_selected, self.is_selected
 
     def read_segment_parts(self, name: str) -> list[SegmentColumn]:
         if not self.plan.segment_names[name]:
@@ -181,15 +192,20 @@ class ChunkSummary:
     click_weight_sum: float
     conventions: frozenset[Convention] = field(compare=False)
     """They include those of the chunks of its files that were loaded earlier."""
+    unselected_row_count: int = 0
+    unselected_weight_sum: float = 0.0
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
     hashes = np.sum([np.frombuffer(chunk.column_hashes, np.uint64) for chunk in chunks], axis=0, dtype=np.uint64)
     training_weight_sum = math.fsum(chunk.training_weight_sum for chunk in chunks)
+    row_count, unselected_count = sum(c.row_count for c in chunks), sum(c.unselected_row_count for c in chunks)
+    selected_weight_sum = training_weight_sum + math.fsum(chunk.held_out_weight_sum for chunk in chunks)
     return SplitSummary(
         content_hash=xxhash.xxh3_64_hexdigest(hashes.tobytes()),
-        row_count=sum(chunk.row_count for chunk in chunks),
-        weight_sum=training_weight_sum + math.fsum(chunk.held_out_weight_sum for chunk in chunks),
+        row_count=row_count,
+        weight_sum=selected_weight_sum + math.fsum(chunk.unselected_weight_sum for chunk in chunks),
+        selected_size=SplitSize(row_count - unselected_count, selected_weight_sum) if unselected_count else None,
         training_row_count=sum(chunk.training_row_count for chunk in chunks),
         training_weight_sum=training_weight_sum,
         squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
@@ -210,7 +226,10 @@ class ChunkLoader:
     ) -> None:
         """`roles` has the result of `read_roles` for each segment."""
         self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
-        labels, weights, offsets, is_held_out = map(np.concatenate, zip(*roles, strict=True))
+        labels, weights, offsets, is_held_out, is_selected = map(np.concatenate, zip(*roles, strict=True))
+        unselected_rows = np.flatnonzero(~is_selected)
+        self._unselected_size = len(unselected_rows), float(weights[unselected_rows].sum())
+        weights[unselected_rows] = 0
         self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
         feature_count = len(self._plan.feature_names)
         self._builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
@@ -242,6 +261,7 @@ class ChunkLoader:
         for segment in self._segments:
             segment.span.retain_rows(range(0))
         rows = SplitRows([self._builder], len(columns))
+        rows.set_unselected_row_count(self._unselected_size[0])
         for column in self._segment_columns:
             rows.add_segment_column(column)
         for block in self._id_blocks:
@@ -258,6 +278,8 @@ class ChunkLoader:
             squared_weight_sum=rows.squared_weight_sum,
             click_weight_sum=rows.moments.click_weight_sum,
             conventions=frozenset().union(*(segment.span.get_context().conventions for segment in self._segments)),
+            unselected_row_count=self._unselected_size[0],
+            unselected_weight_sum=self._unselected_size[1],
         )
 
     def _plan_jobs(self) -> tuple[np.ndarray, list[int]]:

@@ -16,6 +16,7 @@ from detnewton.ids.arrow_cells import is_id_type
 from detnewton.objective.column_patterns import match_names, match_patterns
 from detnewton.objective.encoding import IdColumn, list_id_columns
 from detnewton.objective.id_fields import divide_columns
+from detnewton.row_filter.tree import RowFilter, iterate_predicates, list_filter_columns, list_literals
 from detnewton.scoring import parse_element_name
 from detnewton.vectors import check_categorical_vector, is_vector
 
@@ -56,10 +57,12 @@ def select_categorical(selected_names: list[str], settings: DataSettings) -> lis
 def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]:
     roles = get_role_columns(settings)
     check_columns(table, roles)
+    check_filter_columns(table, settings.row_filter)
     reserved = {*_list_index_columns(table), *map(table.resolve_name, settings.reserved_columns or ())}
     reserved.update(
         map(table.resolve_name, set(settings.segments or ()).difference(settings.categorical, settings.ids or ()))
     )
+    reserved.update(_list_filter_only_columns(table, settings))
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
@@ -72,6 +75,39 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     id_names = {name for pattern in settings.ids or () for name in match_names(names, pattern)}
     list_names = {field.name for field in table.schema if pa.types.is_nested(field.type)} & id_names if id_names else ()
     return [IdColumn(name, None, table.sparse_lengths.get(name, 0), name in list_names).selected_name for name in names]
+
+
+def _list_filter_only_columns(table: TableFile, settings: DataSettings) -> set[str]:
+    """Return the columns of `where` that hold no numbers, unless `categorical` or `ids` makes them features."""
+    if (row_filter := settings.row_filter) is None:
+        return set()
+    if table.is_text:
+        literals = ((item.column, value) for item in iterate_predicates(row_filter) for value in list_literals(item))
+        names = {table.resolve_name(name) for name, value in literals if not NUMBER.fullmatch(str(value))}
+    else:
+        names = set(map(table.resolve_name, list_filter_columns(row_filter)))
+        names = {name for name in names if not is_numeric_type(table.schema.field(name).type)}
+    patterns = *settings.categorical, *(settings.ids or ())
+    return names.difference(*(match_names(list(names), pattern) for pattern in patterns))
+
+
+def check_filter_columns(table: TableFile, row_filter: RowFilter | None) -> None:
+    """Raise `InputError` unless each column of `row_filter` occurs exactly once and has a comparable type."""
+    for name in map(table.resolve_name, list_filter_columns(row_filter)):
+        if name in table.vector_types:
+            raise InputError(f'column {name!r} of where holds vectors; name an element, such as "{name}[0]"')
+        if not (count := len(table.schema.get_all_field_indices(name))):
+            raise InputError(
+                f"column {name!r} of where is missing (text needs single quotes); {_describe_columns(table)}"
+            )
+        if count > 1:
+            raise InputError(f"column {name!r} of where occurs {count} times")
+        data_type = table.schema.field(name).type
+        value_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+        if not (is_categorical_type(value_type) or pa.types.is_date(value_type) or pa.types.is_timestamp(value_type)):
+            raise InputError(
+                f"column {name!r} of where has type {data_type}, expected text, numbers, booleans, dates or timestamps"
+            )
 
 
 def check_id_columns(table: TableFile, columns: Iterable[IdColumn]) -> None:

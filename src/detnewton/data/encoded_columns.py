@@ -35,7 +35,7 @@ def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryE
     for name, part, stored in read_column_parts(span, [column.name]):
         values, indices = cells.factorize_categories(stored, name, part)
         try:
-            offsets.append(encoder.encode_cells(values, indices, stored))
+            offsets.append(encoder.encode_cells(values, indices, stored, part.is_selected))
         except CellError as error:
             raise InputError(f"row {part.first_row + error.row_index + 1}: {error}") from None
     return np.concatenate(offsets)
@@ -70,7 +70,11 @@ class _FeatureReader:
         numbers = cells.read_values(self._span, numeric_names, allows_missing=self._allows_missing)
         for column, features in groups:
             inputs = next(numbers) if column.categories is None else self._get_offsets(column)
-            if self._allows_missing and not column.has_indicator and np.isnan(inputs).any():
+            if (
+                self._allows_missing
+                and not column.has_indicator
+                and self._span.find_selected_row(np.isnan(inputs)) is not None
+            ):
                 raise InputError(
                     f"column {column.name!r} has missing cells, but no indicator feature, because this file was "
                     "unavailable when the retrain chose its features"

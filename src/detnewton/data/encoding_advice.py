@@ -16,6 +16,7 @@ from detnewton.cell_text import AmbiguousNumberError, parse_number
 from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
 from detnewton.data.columns import (
+    check_filter_columns,
     is_categorical_type,
     is_numeric_type,
     list_selected_columns,
@@ -24,12 +25,14 @@ from detnewton.data.columns import (
 )
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.selection import select_span
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
 from detnewton.objective.id_fields import divide_columns
+from detnewton.row_filter.tree import list_filter_columns
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "
 _IDS_HINT = " (--ids suits columns with many distinct values, and lists of ids)"
@@ -60,8 +63,10 @@ def _find_needed_options(
                     numeric_names.append(name)
                 else:
                     needed.append((name, "categorical"))
-        names_to_read = list(numeric_names)
+        check_filter_columns(table, settings.row_filter)
+        names_to_read = [*numeric_names, *list_filter_columns(settings.row_filter)]
         for span in read_split_spans(table, names_to_read, split):
+            span = select_span(span, settings.row_filter)
             for name, option in list(_inspect_cells(span, numeric_names, table.is_text)):
                 if option == "categorical":
                     numeric_names.remove(name)

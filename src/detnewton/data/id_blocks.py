@@ -71,6 +71,8 @@ def load_id_blocks(
     columns, crosses = list_id_columns(fields), [field for field in fields if len(field.columns) > 1]
     crossed_columns, crossed_entries = list_id_columns(crosses), dict[IdColumn, FieldEntries]()
     row_factors = mix_bits(np.arange(1, chunk.row_count + 1, dtype=np.uint64) + chunk.first_row) | 1
+    if chunk.segments[0].span.selection:  # The page decoder keeps the ids of unselected rows, and Arrow does not.
+        row_factors *= np.concatenate([segment.is_selected for segment in chunk.segments])
     blocks, hashes = dict[tuple[IdColumn, ...], IdBlock](), dict[tuple[IdColumn, ...], object]()
 
     def store_field(key: tuple[IdColumn, ...], entries: FieldEntries, slots: np.ndarray) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
 
+from detnewton.arrow_arrays import mask_column
 from detnewton.data import cells
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.table_file import RowSpan, read_column_parts
@@ -14,8 +15,10 @@ from detnewton.objective.encoding import IdColumn
 
 
 def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
-    """Yield `convert_id_column` of consecutive rows."""
+    """Yield `convert_id_column` of consecutive rows. The cells of unselected rows are null."""
     for name, part, stored in read_column_parts(span, [column.name]):
+        if (is_selected := part.is_selected) is not None:
+            stored = mask_column(stored, is_selected)
         try:
             if column.edges is not None:
                 stored = cells.convert_column(stored, name, part, allows_missing=True)

@@ -12,11 +12,12 @@ import xxhash
 from msgspec import structs
 
 from detnewton.data import cells
-from detnewton.data.columns import check_columns, get_role_columns, select_features
+from detnewton.data.columns import check_columns, check_filter_columns, get_role_columns, select_features
 from detnewton.data.data_file import Directory
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER, is_listed_directory, is_staging
 from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.selection import select_span
 from detnewton.data.snapshots import (
     DataFile,
     describe_file,
@@ -30,6 +31,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize, sum_sizes
+from detnewton.row_filter.tree import list_filter_columns
 from detnewton.vectors import is_vector
 
 EVERY_SITE = ""
@@ -237,7 +239,12 @@ def measure_row_group(file: DataFile, settings: DataSettings) -> int:
 
 
 def sum_weights(file: DataFile, settings: DataSettings, weight: str, split: Split | None = None) -> float:
-    """Return the sum of the column `weight` over `split`, or over the whole file."""
-    table = open_table(file, settings)
+    """Return the sum of the column `weight` over `split`, or over the whole file.
+
+    It includes the valid weights of the rows that `settings.where` does not select.
+    """
+    table, row_filter = open_table(file, settings), settings.row_filter
     check_columns(table, [weight])
-    return math.fsum(cells.read_weights(span, weight).sum() for span in read_split_spans(table, [weight], split))
+    check_filter_columns(table, row_filter)
+    spans = read_split_spans(table, [weight, *list_filter_columns(row_filter)], split)
+    return math.fsum(cells.read_weights(select_span(span, row_filter), weight).sum() for span in spans)

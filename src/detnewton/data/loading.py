@@ -17,7 +17,14 @@ import xxhash
 
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
-from detnewton.data.columns import check_columns, check_id_columns, get_role_columns, match_columns, select_features
+from detnewton.data.columns import (
+    check_columns,
+    check_filter_columns,
+    check_id_columns,
+    get_role_columns,
+    match_columns,
+    select_features,
+)
 from detnewton.data.corrections import compute_corrections, select_readable_corrections
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.downloads import READ_AHEAD_BYTES
@@ -48,6 +55,7 @@ from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
 from detnewton.objective.id_fields import divide_columns
+from detnewton.row_filter.tree import list_filter_columns
 from detnewton.scoring import fold_column_name
 
 PARSER_SHARE = 0.25
@@ -387,7 +395,11 @@ class SplitReader:
                 name = entry.path if table.path == file.path else ""
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())
                 corrections = _select_corrections(schema, self.source.corrections)
-                names = [*get_role_columns(self._settings), *plan.input_names]
+                names = [
+                    *get_role_columns(self._settings),
+                    *list_filter_columns(self._settings.row_filter),
+                    *plan.input_names,
+                ]
                 names += [name for correction in corrections for name in correction.column_names]
                 spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
@@ -422,6 +434,8 @@ class SplitReader:
             report_progress(_RECEIVING_SHARE * share)
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
+            if row_filter := self._settings.row_filter:
+                chunk = replace(chunk, segments=[segment.select_rows(row_filter) for segment in chunk.segments])
             roles = list(map(Segment.read_roles, chunk.segments))
             segment_columns = chunk.read_segment_columns()
             id_blocks, id_hashes = list[IdBlock](), b""
@@ -496,6 +510,7 @@ def _plan_columns(
 ) -> ColumnPlan:
     """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
     table = schema.table
+    check_filter_columns(table, settings.row_filter)
     types = dict(zip(table.schema.names, table.schema.types, strict=True))
     requested = {name: index for index, name in enumerate(feature_names)}
     features = group_feature_names(feature_names, encoding)

@@ -229,13 +229,13 @@ class SplitPipeline:
         return round(self._row_capacity / self._memory_ratio)
 
     def estimate_row_count(self, indices: Iterable[int]) -> int:
-        """Return the rows that a scan of these splits receives. For those never loaded, it follows from their bytes."""
+        """Return the selected rows that a scan of these splits receives. For unloaded ones, it follows from bytes."""
         with self._condition:
             splits = [self._splits[index] for index in indices if index in self._splits]
             row_count = sum(split.estimate_row_count(self._rows_per_byte) for split in splits)
             for split in splits if self._policy is MemoryPolicy.SUMMARIZE else ():
                 summaries = split.cached.find_summarized_chunks().values() if split.cached.summary else ()
-                row_count -= sum(rows.row_count - rows.stored_row_count for rows in summaries)
+                row_count -= sum(rows.selected_row_count - rows.stored_row_count for rows in summaries)
             return round(row_count)
 
     def list_stale_splits(self, point: np.ndarray, max_age: int) -> list[int]:
@@ -584,7 +584,7 @@ class SplitPipeline:
             if chunks := [chunk for split in loaded for chunk in split.cached.chunk_summaries]:
                 file_byte_count = sum(split.source.split.byte_count for split in loaded)
                 self._memory_ratio = sum(chunk.byte_count for chunk in chunks) / file_byte_count
-                self._rows_per_byte = sum(chunk.row_count for chunk in chunks) / file_byte_count
+                self._rows_per_byte = sum(c.row_count - c.unselected_row_count for c in chunks) / file_byte_count
 
     def _retain_row_group(self, load: _Load, source: SplitSource, index: int, segment: Segment) -> None:
         """Keep the column chunks of chunk `index` until `load.retention` is closed, if they fit."""

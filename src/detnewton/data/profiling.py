@@ -13,9 +13,16 @@ import xxhash
 
 from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.data import cells
-from detnewton.data.columns import check_categorical_elements, check_columns, match_columns, select_categorical
+from detnewton.data.columns import (
+    check_categorical_elements,
+    check_columns,
+    check_filter_columns,
+    match_columns,
+    select_categorical,
+)
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.selection import select_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, RowSpan, read_column_parts
 from detnewton.data.tables import is_empty_file, open_table
@@ -28,6 +35,7 @@ from detnewton.objective.column_patterns import match_patterns
 from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import restore_float_type
 from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
+from detnewton.row_filter.tree import list_filter_columns
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
 """Kept for each column once it has twice as many."""
@@ -58,34 +66,41 @@ def profile_split(
     ]
     role_names = [] if settings.weight is None else [settings.weight]
     sketches, sample_sum = SketchSum(), SampleSum()
-    missing_columns, row_count, weight_sums = set(), 0, []
+    missing_columns, row_count, weight_sums, has_selected_rows = set(), 0, [], False
     with translate_read_errors(f"file {table.path}"):
         try:
             check_columns(table, [*role_names, *numeric_names], categorical_names)
             check_categorical_elements(table, categorical_names)
+            check_filter_columns(table, settings.row_filter)
         except InputError:
             if is_empty_file(file):
                 return SplitProfile(
                     size=SplitSize(0, 0.0), category_counts={name: {} for name in counts}, missing_columns=[]
                 )
             raise
-        for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
+        names = [*role_names, *numeric_names, *categorical_names, *list_filter_columns(settings.row_filter)]
+        for span in read_split_spans(table, names, split):
+            span = select_span(span, settings.row_filter)
             row_count += span.row_count
+            has_selected_rows |= span.has_selected_rows
             weights = []
             for name, part, column in read_column_parts(span, role_names):
                 weight_span = replace(part, read_columns=partial(map, {name: column}.get))
                 weights.append(cells.read_weights(weight_span, name))
                 weight_sums.append(weights[-1].sum())
             has_weight = np.concatenate(weights) > 0 if weights else None
+            if (is_selected := span.is_selected) is not None:
+                has_weight = is_selected if has_weight is None else has_weight & is_selected
             for name, part, column in read_column_parts(span, numeric_names):
                 values = cells.convert_column(column, name, part, allows_missing=True)
                 rows = slice(start := part.first_row - span.first_row, start + len(values))
                 sketches.add_values(name, values if has_weight is None else values[has_weight[rows]])
                 if name in bucket_names:
+                    values = values if is_selected is None else np.where(is_selected[rows], values, np.nan)
                     sample_sum.add_values(
                         name, values, part.first_row, xxhash.xxh3_64_intdigest(posixpath.basename(table.path).encode())
                     )
-                if settings.missing and np.isnan(values).any():
+                if settings.missing and part.find_selected_row(np.isnan(values)) is not None:
                     missing_columns.add(name)
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
@@ -98,7 +113,7 @@ def profile_split(
                         counts[name] = Counter(truncate_counts(counts[name], _MAX_PENDING_CATEGORY_COUNT))
                         report_progress()
                 report_progress()
-    if settings.missing and row_count:
+    if settings.missing and has_selected_rows:
         missing_columns.update(set(column_names) - stored_names)
     kept_counts = {name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in counts.items()}
     return SplitProfile(
@@ -112,11 +127,11 @@ def profile_split(
 
 def _count_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> Iterator[tuple[str, int]]:
     values, indices = cells.factorize_categories(column, name, span)
-    counts = np.bincount(indices).tolist()
+    counts = span.count_selected_indices(indices).tolist()
     for index, (value, count) in enumerate(zip(restore_float_type(values, column), counts, strict=False)):
         try:
             if count and len(spelling := format_cell(value)) <= MAX_CATEGORY_LENGTH:
                 yield spelling, count
         except InexactCategoryError as error:
             cause = f"it is categorical, but {error}: {CAST_ADVICE}"
-            raise cells.describe_cell(name, span, int((indices == index).argmax()), cause) from None
+            raise cells.describe_cell(name, span, span.find_selected_row(indices == index) or 0, cause) from None

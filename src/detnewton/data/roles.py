@@ -17,16 +17,21 @@ class RoleReader:
         self._settings = settings
 
     def read_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """Return boolean labels, sample weights, and offsets that include the correction for negative sampling."""
+        """Return boolean labels, sample weights, and offsets that include the correction for negative sampling.
+
+        An unselected row has the label False and the offset 0. It keeps its weight if that is valid, and else has 0.
+        """
         settings = self._settings
         labels = cells.read_labels(span, settings.label)
         context = span.get_context()
         for value in 0, -1:
-            if (labels == value).any():
+            if span.find_selected_row(labels == value) is not None:
                 context.add_convention(ConventionKind.NEGATIVE_LABEL, settings.label, value)
         check_conventions(context.conventions.copy())
         weights = np.ones(span.row_count) if settings.weight is None else cells.read_weights(span, settings.weight)
         offsets = np.full(span.row_count, -math.log(settings.negative_sampling_rate))
         if settings.offset is not None:
             offsets += cells.read_finite_values(span, settings.offset)
+        if (is_selected := span.is_selected) is not None:
+            labels, offsets = np.where(is_selected, labels, 0), np.where(is_selected, offsets, 0)
         return labels > 0, weights, offsets

@@ -7,7 +7,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 
-from detnewton.arrow_arrays import factorize_column
+from detnewton.arrow_arrays import factorize_column, mask_column
 from detnewton.cell_text import is_missing_number
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
 from detnewton.data.table_file import RowSpan
@@ -19,8 +19,11 @@ _MIN_MAGNITUDE = 2**52
 
 def report_rounded_integers(column: pa.ChunkedArray, values: np.ndarray, name: str, span: RowSpan) -> None:
     """Add `ROUNDED_INTEGERS` to the span's conventions if it applies. `values` is `column` as floats."""
-    if values.dtype != np.float64 or not len(values) or abs(values[0]) < _MIN_MAGNITUDE:
+    first_index = 0 if (is_selected := span.is_selected) is None else is_selected.argmax()
+    if values.dtype != np.float64 or not len(values) or abs(values[first_index]) < _MIN_MAGNITUDE:
         return
+    if is_selected is not None:
+        column, values = mask_column(column, is_selected), np.where(is_selected, values, np.nan)
     if not is_rounded_range(float(np.fmin.reduce(values)), float(np.fmax.reduce(values))):
         return
     value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type

@@ -73,8 +73,13 @@ class PipelineSplit:
         return self.source.is_backup, self.scan is None
 
     def estimate_row_count(self, rows_per_byte: float | None) -> float:
-        rows_per_byte = rows_per_byte or 1 / count_row_bytes(len(self.cached.key.columns.feature_names))
-        return self.cached.summary.row_count if self.cached.summary else rows_per_byte * self.source.split.byte_count
+        if rows_per_byte is None:
+            rows_per_byte = 1 / count_row_bytes(len(self.cached.key.columns.feature_names))
+        return (
+            self.cached.summary.selected_row_count
+            if self.cached.summary
+            else rows_per_byte * self.source.split.byte_count
+        )
 
     def needs_chunk(self, index: int) -> bool:
         return index not in self.cached.chunks and not (self.scan and index in self.taken_chunks)

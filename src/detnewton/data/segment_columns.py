@@ -21,14 +21,19 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
     """Yield the column in consecutive parts."""
     for _, part, stored in read_column_parts(span, [name]):
         values, indices = cells.factorize_categories(stored, name, part)
-        counts = np.bincount(indices)
+        counts = part.count_selected_indices(indices)
         kept_indices = set(np.argsort(-counts, kind="stable")[:_MAX_VALUE_COUNT].tolist())
+        if part.selection:
+            kept_indices = {index for index in kept_indices if counts[index]}
         kept_values = (value for index, value in enumerate(values) if index in kept_indices)
         texts = list(map(_format_value, kept_values))
         codes = np.full(len(counts), len(texts), np.uint8)
         codes[sorted(kept_indices)] = np.arange(len(texts))
         names = [f"{name}={json.dumps(text[:_MAX_VALUE_LENGTH], ensure_ascii=False)}" for text in texts]
-        yield SegmentColumn(names, codes[indices])
+        row_codes = codes[indices]
+        if (is_selected := part.is_selected) is not None:
+            row_codes[~is_selected] = len(texts)
+        yield SegmentColumn(names, row_codes)
 
 
 def _format_value(cell: object) -> str:

@@ -36,6 +36,13 @@ class TextSource:
 
 
 @dataclass(frozen=True)
+class RowSelection:
+    first_row: int
+    mask: np.ndarray
+    """Whether a row filter selects each row from `first_row` of the file on."""
+
+
+@dataclass(frozen=True)
 class RowSpan:
     """Consecutive rows of a file. `read_columns(names)` may be called from several threads at once."""
 
@@ -59,6 +66,31 @@ class RowSpan:
     """Of the record batches that the span keeps in memory."""
     get_element_bounds: Callable[[str], list[Decimal]] = lambda _name: []
     """Returns the exact bounds of each decoded batch of a vector's element, which `read_columns` rounds to float64."""
+    selection: RowSelection | None = None
+    """Set by `select_span`. An invalid cell of an unselected row is replaced instead of refused."""
+
+    @property
+    def is_selected(self) -> np.ndarray | None:
+        """The mask of the selected rows, or None without a row filter."""
+        if self.selection is None:
+            return None
+        return self.selection.mask[self.first_row - self.selection.first_row :][: self.row_count]
+
+    @property
+    def has_selected_rows(self) -> bool:
+        return (mask := self.is_selected) is None or bool(mask.any())
+
+    def take_selected(self, row_values: np.ndarray) -> np.ndarray:
+        return row_values if self.selection is None else row_values[self.is_selected]
+
+    def find_selected_row(self, mask: np.ndarray) -> int | None:
+        """Return the index of the first selected row in `mask`, if there is one."""
+        mask = mask if self.selection is None else mask & self.is_selected
+        return int(mask.argmax()) if mask.any() else None
+
+    def count_selected_indices(self, indices: np.ndarray) -> np.ndarray:
+        """Return `np.bincount(indices)`, counting only the selected rows."""
+        return np.bincount(self.take_selected(indices), minlength=indices.max() + 1 if self.selection else 0)
 
     def get_context(self) -> FileContext:
         assert self.context is not None

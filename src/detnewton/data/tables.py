@@ -38,6 +38,7 @@ from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
 from detnewton.objective.column_patterns import match_names
+from detnewton.row_filter.tree import list_filter_columns
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -90,6 +91,7 @@ def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[
     """Return False only if no element of the column is read, whatever its length."""
     settings = dialect if isinstance(dialect, DataSettings) else DataSettings()
     names = [*filter(None, (settings.label, settings.weight, settings.offset)), *(input_names or settings.features)]
+    names += list_filter_columns(settings.row_filter)
     if any(fold_name(name).startswith(f"{fold_name(vector_name)}[") for name in names):
         return True
     if input_names is not None or any(fnmatchcase(vector_name, pattern) for pattern in settings.exclude):

@@ -108,6 +108,10 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     def row_filter(self) -> RowFilter | None:
         return None if self.where is UNSET else parse_filter(self.where)
 
+    def describe_selection(self) -> str:
+        """Return the clause that restricts a message about the rows to the selected ones."""
+        return f" among the rows that where {self.where[:200]!r} selects" if self.where else ""
+
     @property
     def needs_encoding(self) -> bool:
         """Whether the encoding depends on a profile of the rows."""

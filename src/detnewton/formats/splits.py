@@ -80,7 +80,7 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """Of every value that was loaded. Copies of a split with different hashes cannot both be right."""
     row_count: int
     weight_sum: float
-    """`row_count` and `weight_sum` include held-out rows, as a manifest does."""
+    """`row_count` and `weight_sum` include held-out and unselected rows, as a manifest does."""
     training_row_count: int
     training_weight_sum: float
     squared_weight_sum: float
@@ -88,6 +88,16 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """`squared_weight_sum` and `click_weight_sum` are over the training rows."""
     conventions: tuple[Convention, ...] = ()
     """Sorted. Empty in a summary of release 0.3.0 or earlier."""
+    selected_size: "SplitSize | None" = None
+    """Of the rows that `where` selects, held-out ones included. None if that is every row."""
+
+    @property
+    def selected_row_count(self) -> int:
+        return self.row_count if self.selected_size is None else self.selected_size.row_count or 0
+
+    @property
+    def selected_weight_sum(self) -> float:
+        return self.weight_sum if self.selected_size is None else self.selected_size.weight_sum or 0.0
 
 
 class SplitSize(msgspec.Struct, frozen=True, array_like=True, gc=False):

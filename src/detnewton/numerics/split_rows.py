@@ -86,7 +86,7 @@ class SplitRows:
     def __init__(self, builders: list[RowBlockBuilder], feature_count: int) -> None:
         blocks = [builder.finish_block() for builder in builders]
         self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
-        self.row_count = sum(block.row_count for block in blocks)
+        self.row_count = self.selected_row_count = sum(block.row_count for block in blocks)
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
         self.squared_weight_sum = math.fsum(block.weights @ block.weights for block in blocks)
@@ -98,8 +98,13 @@ class SplitRows:
 
     @property
     def stored_row_count(self) -> int:
-        """In a summary, it is less than `row_count`."""
-        return sum(part.block.row_count for part in self.slices)
+        """Of the selected rows. In a summary, it is less than `selected_row_count`."""
+        return min(sum(part.block.row_count for part in self.slices), self.selected_row_count)
+
+    def set_unselected_row_count(self, count: int) -> None:
+        """Call it once. Those rows have weight 0, and are not held out."""
+        self.selected_row_count -= count
+        self.training_row_count -= count
 
     def add_segment_column(self, column: SegmentColumn) -> None:
         for part, codes in self._divide_values(column.codes):

@@ -86,18 +86,34 @@ class CategoryEncoder:
             return self.matcher.find_offset(cell)
         return self._find_cached_offset(cell)
 
-    def encode_cells(self, cells: Iterable[Any], indices: np.ndarray | None = None, column: Any = None) -> np.ndarray:
+    def encode_cells(
+        self,
+        cells: Iterable[Any],
+        indices: np.ndarray | None = None,
+        column: Any = None,
+        is_selected: np.ndarray | None = None,
+    ) -> np.ndarray:
         """Return the offset of each row, or raise `CellError`.
 
         `cells` are the Python values of the array `column`, and `indices` are those of its rows among them.
+        A refused cell that no row in the mask `is_selected` has gets `other_offset`.
         """
         row_counts = repeat(1) if indices is None else np.bincount(indices).tolist()
+        selected_indices = (
+            None
+            if indices is None or is_selected is None
+            else set(np.flatnonzero(np.bincount(indices[is_selected])).tolist())
+        )
         offsets: list[int] = []
         for cell, row_count in zip(restore_float_type(cells, column), row_counts, strict=False):
             try:
                 offsets.append(self.find_offset(cell) if row_count else self.other_offset)
             except InputError as error:
-                row_index = len(offsets) if indices is None else int((indices == len(offsets)).argmax())
+                if selected_indices is not None and len(offsets) not in selected_indices:
+                    offsets.append(self.other_offset)
+                    continue
+                is_checked = True if is_selected is None else is_selected
+                row_index = len(offsets) if indices is None else int(((indices == len(offsets)) & is_checked).argmax())
                 raise CellError(row_index, str(error)) from None
         return np.array(offsets, np.int32)[slice(None) if indices is None else indices]
 

@@ -31,6 +31,7 @@ def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any
         gap_bound=convert_scalar(update.gap_bound),
         convergence_check=UNSET if update.gap_bound is None else "sampled" if update.is_sampled else "exact",
         label=settings.label,
+        where=settings.where,
         l1=settings.l1,
         standardize=settings.standardize,
         window=settings.window,

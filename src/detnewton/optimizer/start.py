@@ -195,12 +195,13 @@ def compute_click_rate(moments: ColumnMoments) -> float:
 
 
 def check_classes(settings: TrainingSettings, moments: ColumnMoments) -> None:
+    label, selection = settings.label, settings.describe_selection()
     if moments.weight_sum == 0:
-        raise MissingClassError("the snapshot has no training row with a positive sample weight")
+        raise MissingClassError(f"the snapshot has no training row with a positive sample weight{selection}")
     if moments.click_weight_sum == 0:
-        raise MissingClassError(f"the snapshot has no clicks: column {settings.label!r} is 0 in every shard")
+        raise MissingClassError(f"the snapshot has no clicks{selection}: column {label!r} is 0 in every shard")
     if moments.click_weight_sum >= moments.weight_sum * (1 - 1e-12):
-        raise MissingClassError(f"the snapshot has only clicks: column {settings.label!r} is 1 in every shard")
+        raise MissingClassError(f"the snapshot has only clicks{selection}: column {label!r} is 1 in every shard")
 
 
 def _get_zero_objective(settings: TrainingSettings) -> float | None:

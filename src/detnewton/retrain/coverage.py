@@ -14,6 +14,9 @@ class Coverage:
 
     Coverage is the smallest of four shares: of the rows and of the decayed sample weight, in the window and in its
     newest snapshot. The newest snapshot of a long window is under 10% of it, but is what the retrain is for.
+
+    With `where`, a loaded split counts its selected rows, and any other split all of its rows. The share is then a
+    lower bound on that of the selected rows.
     """
 
     def __init__(self, table: SplitTable) -> None:
@@ -22,13 +25,15 @@ class Coverage:
         self._shares: dict[bytes, float] = {}
         declared = table.declared_sizes
         self._is_unknown = np.isnan(table.sizes)
-        self._sizes = np.where(self._is_unknown, 0.0, table.sizes)
-        known = self._sum_by_shard(self._sizes, table.is_active)
+        self._sizes = np.where(self._is_unknown, 0.0, table.selected_sizes)
+        known = self._sum_by_shard(np.where(self._is_unknown, 0.0, table.sizes), table.is_active)
         has_unknown = self._sum_by_shard(self._is_unknown, table.is_active) > 0
         # A bound that the known splits already exceed is no bound.
         totals = np.where(has_unknown, np.where(declared >= known, declared, np.inf), known)
         is_short = known < declared * np.array([[1.0], [1 - WEIGHT_TOLERANCE]])
-        self._totals = np.where(table.is_exact & is_short, declared, totals)
+        totals = np.where(table.is_exact & is_short, declared, totals)
+        selected = self._sum_by_shard(self._sizes, table.is_active)
+        self._totals = np.where(selected == known, totals, selected + (totals - known))
 
     def compute_share(self, mask: np.ndarray) -> float:
         """Return the coverage of the splits in `mask`."""

@@ -241,7 +241,7 @@ class ExclusionPolicy:
                 groups[table.get_age(index), site].append(index)
         sites, ages = np.array([record.site for record in table.records], object), table.split_ages
         for (age, site), indices in groups.items():
-            others = np.nansum(table.sizes[:, (sites == site) & (ages == age) & ~is_lost], axis=1)
+            others = np.nansum(table.selected_sizes[:, (sites == site) & (ages == age) & ~is_lost], axis=1)
             is_minor[indices] &= all(coverage.bound_size(table.build_mask(indices)) * (1 / _MINOR_SHARE - 1) <= others)
         return is_minor
 

@@ -12,9 +12,9 @@ def build_split_reports(readers: Readers, age: int, is_included: np.ndarray) -> 
     """Return one report for the splits of snapshot `age` that have equal sites and are all included, or all not."""
     table, offset, groups = readers.table.tables[age], readers.table.offsets[age], defaultdict(list)
     is_partitioned, flags = any(table.site_splits), is_included[offset : offset + len(table.records)].tolist()
-    classes = defaultdict(list)
+    classes, may_have_rows = defaultdict(list), (readers.table.selected_sizes != 0).all(axis=0)
     for index, record in enumerate(table.records, offset):
-        if not record.is_retired and record.size.row_count != 0 and record.size.weight_sum != 0:
+        if not record.is_retired and may_have_rows[index]:
             origin = record.split and record.split.file.site, record.site, readers.get_volumes(index)
             classes[origin, record.summary is not None and flags[index - offset]].append(index)
     for (_, is_counted), indices in classes.items():

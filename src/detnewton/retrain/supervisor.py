@@ -232,4 +232,6 @@ def _is_plausible(summary: SplitSummary) -> bool:
     for item in summary.conventions:
         if item.kind is ConventionKind.VECTOR_LENGTH and not re.fullmatch("[0-9]{1,9}", item.value):
             return False
-    return min(sums) >= 0 and sum(sums) < math.inf and 0 <= summary.training_row_count <= summary.row_count
+    has_ordered_counts = 0 <= summary.training_row_count <= summary.selected_row_count <= summary.row_count
+    has_ordered_sums = 0 <= summary.selected_weight_sum <= summary.weight_sum
+    return min(sums) >= 0 and sum(sums) < math.inf and has_ordered_counts and has_ordered_sums

@@ -88,6 +88,13 @@ def list_filter_columns(node: RowFilter | None) -> list[str]:
     return list(dict.fromkeys([*(item.column for item in predicates), *other_columns]))
 
 
+def list_literals(predicate: Predicate) -> list[LiteralValue]:
+    """Return the values other than null with which `predicate` compares its column. They have one type."""
+    if isinstance(predicate, MembershipTest):
+        return list(predicate.values)
+    return [predicate.value] if isinstance(predicate, LiteralComparison) and predicate.value is not None else []
+
+
 def compute_truth_bounds(node: RowFilter, evaluate_predicate: Callable[[Predicate], TruthBounds]) -> TruthBounds:
     """`evaluate_predicate` returns `ANY_TRUTH` for a cell that is unread or invalid."""
     import numpy as np  # Every command imports the settings, and most need no NumPy.

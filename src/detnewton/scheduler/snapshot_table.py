@@ -73,7 +73,7 @@ class SnapshotTable:
     @cached_property
     def split_values(self) -> np.ndarray:
         """For each split: its shard, its byte count, whether it is active and a placeholder, and `_describe_rows`."""
-        records, values = self.records, np.empty((len(self.records), 11), order="F")
+        records, values = self.records, np.empty((len(self.records), 13), order="F")
         values[:, 0] = [record.shard_index for record in records]
         values[:, 1] = [record.split.byte_count if record.split else 0 for record in records]
         values[:, 2] = [not record.is_retired for record in records]
@@ -174,8 +174,8 @@ class SnapshotTable:
         return values
 
     def sum_summaries(self, selection: np.ndarray) -> SplitSummary:
-        """Return the sum of the loaded splits in `selection`, which is a mask or has indices."""
-        values = self.split_values[selection, 4:10]
+        """Return the sum over the selected rows of the loaded splits in `selection`, a mask or indices."""
+        values = self.split_values[selection][:, [11, 12, 6, 7, 8, 9]]
         row_count, weight_sum, training_row_count, *sums = values[~np.isnan(values[:, 3])].sum(axis=0).tolist()
         return SplitSummary("", int(row_count), weight_sum, int(training_row_count), *sums)
 
@@ -188,7 +188,7 @@ class SnapshotTable:
         row_counts: dict[Convention, int] = defaultdict(int)
         if len(self._convention_ids) > 1:
             ids, groups = self.split_values[:, 10][mask].astype(np.intp), list(self._convention_ids)
-            sums = np.bincount(ids, self.split_values[:, 4][mask])
+            sums = np.bincount(ids, self.split_values[:, 11][mask])
             for group_id in np.flatnonzero(np.bincount(ids)).tolist():
                 for convention in groups[group_id]:
                     row_counts[convention] += int(sums[group_id])
@@ -214,16 +214,17 @@ class SnapshotTable:
         self.shard_errors[shard_index] = SplitFailure(message=message, is_input_error=not may_lack_files)
 
     def _describe_rows(self, records: Iterable[SplitRecord]) -> np.ndarray:
-        """Return, for each: the six sums of a `SplitSummary`, and an id of its conventions."""
+        """Return, for each: the six sums of a `SplitSummary`, an id of its conventions, and its selected size."""
         values: list[float] = []
         for record in records:
             if (item := record.summary) is None:
-                values += (*self._convert_size(record.size), 0, math.nan, 0, 0, 0)
+                values += (*(size := self._convert_size(record.size)), 0, math.nan, 0, 0, 0, *size)
             else:
                 group_id = self._convention_ids.setdefault(item.conventions, len(self._convention_ids))
                 values += (item.row_count, item.weight_sum, item.training_row_count, item.training_weight_sum)
                 values += (item.squared_weight_sum, item.click_weight_sum, group_id)
-        return np.array(values, float).reshape(-1, 7)
+                values += (item.selected_row_count, item.selected_weight_sum)
+        return np.array(values, float).reshape(-1, 9)
 
     def _convert_size(self, size: SplitSize) -> tuple[float, float]:
         weight_sum = size.row_count if size.weight_sum is None and not self._is_weighted else size.weight_sum

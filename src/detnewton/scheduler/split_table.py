@@ -45,10 +45,12 @@ class SplitTable:
         self.name_counts, self.is_exact, self.declared_sizes = values[1].astype(int), values[2] > 0, values[3:]
         """These and the two above are by shard. Those below are by split."""
 
-        values = self._values = np.hstack([table.split_values.T[:9] for table in tables])
+        values = self._values = np.hstack([table.split_values.T for table in tables])
         self.shard_indices = values[0].astype(np.intp) + np.repeat(self.shard_offsets[:-1], np.diff(self.offsets))
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
+        self.selected_sizes = values[11:13]
+        """Those of the rows that `where` selects. Until a split is loaded, any of its rows may be selected."""
         self.training_weights, self.squared_weights = values[7], values[8]
         self.training_weights *= self.decays[self.shard_indices]
         self.squared_weights *= self.decays[self.shard_indices] ** 2
@@ -152,7 +154,7 @@ class SplitTable:
         for age, group in groupby(sorted(records), self.split_ages.item):
             indices, offset, decay = list(group), self.offsets[age], self._snapshot_decays[age]
             values = self.tables[age].set_records({index - offset: records[index] for index in indices})
-            self._values[4:, indices] = (values[:, :5] * (1, 1, 1, decay, decay**2)).T
+            self._values[4:, indices] = (values * (1, 1, 1, decay, decay**2, 1, 1, 1, 1)).T
             for index in indices:
                 self.records[index] = records[index]
             self.revision += 1

@@ -111,7 +111,8 @@ def judge_round(
 class _Judge:
     def __init__(self, review: Review, update: Update, totals: dict[int, SnapshotTotals]) -> None:
         if 0 not in totals:
-            raise MissingClassError(f"snapshot {review.snapshots[0]!r} has no training row with a positive weight")
+            cause = f"has no training row with a positive weight{update.state.settings.describe_selection()}"
+            raise MissingClassError(f"snapshot {review.snapshots[0]!r} {cause}")
         self._review, self._update, self._totals = review, update, totals
         self._baseline, self._settings = review.baseline, update.state.settings
         self._window = sum_window(totals, self._settings.half_life, review.snapshot_ages)

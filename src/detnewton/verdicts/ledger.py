@@ -52,7 +52,8 @@ class UnfitSnapshotsError(DetnewtonError):
 def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
     """The key changes with the files' identities. It ignores the manifest, unless nothing else describes the files."""
     content = sorted(catalog.site_digests.items()) or catalog.digest
-    return compute_digest(encode_value((catalog.snapshot, content, settings.label, settings.weight)))[:16]
+    roles = settings.label, settings.weight, *([settings.where] if settings.where else [])
+    return compute_digest(encode_value((catalog.snapshot, content, *roles)))[:16]
 
 
 def has_content_key(catalog: Catalog) -> bool:

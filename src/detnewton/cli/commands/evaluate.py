@@ -24,6 +24,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         metavar="RATE",
         help="share of non-clicks in DATA (default: the model's)",
     )
+    parser.add_argument("--where", metavar="CONDITION", help="selects rows; TRUE for all (default: the model's)")
     add_dialect_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=evaluate_model)
@@ -41,6 +42,9 @@ def evaluate_model(arguments: argparse.Namespace) -> None:
         print_progress(
             f"using the model's negative sampling rate {rate:g}; unsampled data needs --negative-sampling-rate 1"
         )
+    if arguments.where is None and model.where:
+        arguments.where = model.where
+        print_progress(f"using the model's row filter {model.where!r}; all rows need --where TRUE")
     settings = build_settings(arguments, DataSettings)
     weight = arguments.weight or None
     if (
