@@ -428,11 +428,12 @@ class Hub:
             "upgrade the older node"
         )
         self._record_refusal(RejectionReason.MALFORMED, detail)
-        rejection = Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail)
+        fields = msgspec.to_builtins(Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail))
+        del fields["slot"]
         websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES, timeout=1.0)
         with contextlib.suppress(ConnectionError):
             await websocket.prepare(request)
-            await websocket.send_bytes(encode_value({**msgspec.to_builtins(rejection), "shard": ""}))
+            await websocket.send_bytes(encode_value({**fields, "shard": ""}))
             await websocket.close()
         return websocket
 
