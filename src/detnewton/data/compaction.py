@@ -1,13 +1,12 @@
 """Frees a worker's memory without losing a read: chunks become summaries, and summaries get smaller samples."""
 
 from collections.abc import Callable, Collection
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from detnewton.data.cache import CachedSplit, SplitCache
-from detnewton.data.scans import PipelineSplit
+from detnewton.data.scans import MemoryPolicy, PipelineSplit
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import MAX_SHARE, SummarizedRows
@@ -23,23 +22,19 @@ class _Compaction(NamedTuple):
     cached: CachedSplit
     chunk_index: int
     rows: SplitRows
+    get_anchor: Callable[[], Anchor] | None = None
 
 
 class Compactor:
-    """For one request. Hold the cache's condition, once, during every call."""
+    """Hold the cache's condition, once, during every call."""
 
-    def __init__(self, cache: SplitCache, build_anchor: Callable[[], Anchor]) -> None:
+    def __init__(self, cache: SplitCache) -> None:
         self._cache = cache
-        self._build_anchor = build_anchor
         self._running: set[SplitRows] = set()
 
     @property
     def is_busy(self) -> bool:
         return bool(self._running)
-
-    @cached_property
-    def _anchor(self) -> Anchor:
-        return self._build_anchor()
 
     def compact_chunk(
         self, splits: Collection[PipelineSplit], budget: float, row_bytes: float, must_free: bool
@@ -51,10 +46,7 @@ class Compactor:
         jobs = [_Compaction(split.cached, *item) for split in splits for item in split.cached.chunks.items()]
         summaries = [(job.rows, job) for job in jobs if isinstance(job.rows, SummarizedRows)]
         budget -= sum(anchor.byte_count for anchor in {rows.anchor for rows, _ in summaries})
-        finished = (
-            _Compaction(s.cached, index, s.cached.chunks[index]) for s in splits for index in s.list_finished_chunks()
-        )
-        job = next((j for j in finished if not (isinstance(j.rows, SummarizedRows) or j.rows in self._running)), None)
+        job = self._choose_chunk(splits)
         if sum(rows.byte_count for rows, _ in summaries) > budget or (must_free and not job and not self._running):
             thinnable = (item for item in summaries if item[0].stored_row_count > _MIN_THINNED_ROW_COUNT)
             idle = [item for item in thinnable if item[0] not in self._running]
@@ -63,8 +55,19 @@ class Compactor:
             self._run_job(job, min(max(_BUDGET_SHARE * budget / row_bytes, 1e-6), MAX_SHARE))
         return job is not None
 
+    def _choose_chunk(self, splits: Collection[PipelineSplit]) -> _Compaction | None:
+        """Return the finished chunk whose tiles the fewest retrains still hold, because it frees them soonest."""
+        jobs: dict[object, _Compaction] = {}
+        for split in splits:
+            allocation, cached = split.allocation, split.cached
+            if allocation.get_anchor and (allocation.has_scanned or allocation.policy is MemoryPolicy.SUMMARIZE):
+                for index in split.list_finished_chunks():
+                    if (rows := cached.chunks[index]).stored and rows not in self._running:
+                        jobs.setdefault(rows.stored, _Compaction(cached, index, rows, allocation.get_anchor))
+        return min(jobs.values(), key=lambda job: len(job.cached.list_holders(job.chunk_index)), default=None)
+
     def _run_job(self, job: _Compaction, share: float) -> None:
-        cached, index, rows = job
+        cached, index, rows, get_anchor = job
         generator = np.random.default_rng()  # No data can be arranged against a seed that is not known.
         self._running.add(rows)
         self._cache.condition.release()
@@ -72,7 +75,8 @@ class Compactor:
             if isinstance(rows, SummarizedRows):
                 summary = rows.thin_samples(min(share, _THINNING_FACTOR * rows.share), generator)
             else:
-                summary = SummarizedRows(rows, self._anchor, share, generator)
+                assert get_anchor is not None
+                summary = SummarizedRows(rows, get_anchor(), share, generator)
         finally:
             self._cache.condition.acquire()
             self._running.remove(rows)

@@ -1,6 +1,7 @@
 """The part of a worker's memory limit that its Hessians take, which grows with the square of the feature count."""
 
 import math
+from collections.abc import Sequence
 
 from detnewton.data.cache import ColumnKey
 from detnewton.errors import MemoryLimitError
@@ -12,6 +13,8 @@ _MIN_MATRIX_COUNT, _MAX_MATRIX_COUNT = 20, 52
 """The measured range of a retrain's peak, in float64 matrices: Hessians, factors, messages and freed heap memory."""
 _THREAD_MATRIX_COUNT = 2
 """The Hessians of the slices that wait to be added up."""
+_CONCURRENT_MATRIX_COUNT = 16
+"""For each further retrain, whose peak does not coincide with the others'."""
 _OVERHEAD_BYTES = 230 * 10**6
 """What the libraries leave of the documented overhead beyond the limit. Reads need up to half of it."""
 
@@ -20,9 +23,11 @@ def _count_bytes(columns: ColumnKey, matrix_count: int) -> int:
     return matrix_count * 8 * (len(columns.feature_names) + 1) ** 2
 
 
-def estimate_matrix_bytes(columns: ColumnKey, thread_count: int) -> int:
-    """Return an upper estimate of what the matrices take of the limit."""
-    return max(_count_bytes(columns, _MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count) - _OVERHEAD_BYTES // 2, 0)
+def estimate_matrix_bytes(retrains: Sequence[ColumnKey], thread_count: int) -> int:
+    """Return an upper estimate of what the matrices of concurrent `retrains` take of the limit."""
+    *others, largest = sorted(_count_bytes(columns, 1) for columns in retrains) or [0]
+    byte_count = largest * (_MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count)
+    return max(byte_count + _CONCURRENT_MATRIX_COUNT * sum(others) - _OVERHEAD_BYTES // 2, 0)
 
 
 def compute_required_memory_limit(columns: ColumnKey) -> int:

@@ -1,18 +1,26 @@
 """The splits that are allocated to a worker, and how far each scan has come with them. The pipeline holds the lock."""
 
 import enum
+import math
+import time
 from collections import deque
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from detnewton.data.cache import CachedSplit
+from detnewton.data.cache import CachedSplit, ColumnKey
 from detnewton.data.loading import SplitSource
 from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.numerics.limits import count_row_bytes
+from detnewton.objective.corrections import Correction
+from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import SummarizedRows
 
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
 _MAX_UNFINISHED_SHARE = 0.999
+_DEFAULT_MEMORY_RATIO = 1.5
+_PIN_SECONDS = 10.0
+"""For which other retrains wait for a retrain's next request, before they evict the rows that it holds."""
 
 
 class MemoryPolicy(enum.Enum):
@@ -50,7 +58,64 @@ class SplitState:
 
 
 @dataclass(eq=False)
+class SlotAllocation:
+    """What one retrain needs of the pipeline."""
+
+    slot: str
+    on_change: Callable[[], None]
+    priority: int = 0
+    is_open: bool = True
+    """Its retrain is running. Otherwise it lasts until another slot's next allocation."""
+    is_released: bool = False
+    """Another slot has removed splits from it."""
+    snapshots: Sequence[str] = ()
+    columns: ColumnKey | None = None
+    corrections: tuple[Correction, ...] = ()
+    """`columns` and `corrections` are those that its further splits are expected to have."""
+    splits: dict[int, "PipelineSplit"] = field(default_factory=dict)
+    has_local_steps: bool = True
+    expected_byte_count: float = 0.0
+    """Of the files that will finally be allocated, if that is more than now."""
+    memory_ratio: float = _DEFAULT_MEMORY_RATIO
+    rows_per_byte: float | None = None
+    policy: MemoryPolicy = MemoryPolicy.STREAM
+    get_anchor: Callable[[], Anchor] | None = None
+    """Without it, no new summaries are made, and chunks are evicted instead."""
+    has_scanned: bool = False
+    """A scan has started under `policy`."""
+    _pin_deadline: float = math.inf
+
+    def set_policy(self, policy: MemoryPolicy, get_anchor: Callable[[], Anchor] | None) -> None:
+        self.policy, self.get_anchor, self.has_scanned, self._pin_deadline = policy, get_anchor, False, math.inf
+        for split in self.splits.values():
+            split.needs_memory = False
+            split.is_deferred &= get_anchor is None
+
+    @property
+    def is_pinned(self) -> bool:
+        """Whether it will soon be able to summarize its rows, so that evicting them now would cost another read."""
+        if self.policy is MemoryPolicy.HOLD:
+            is_waiting = any(split.needs_memory or split.needs_load() for split in self.splits.values())
+        else:
+            is_waiting = self.policy is MemoryPolicy.RESUMMARIZE and not self.has_scanned and bool(self.splits)
+        return is_waiting and self.is_open and time.monotonic() < self._pin_deadline
+
+    def report_full_memory(self) -> None:
+        """Call it while it is pinned and a load waits."""
+        self._pin_deadline = min(self._pin_deadline, time.monotonic() + _PIN_SECONDS)
+        splits = (split for split in self.splits.values() if split.needs_load() and not split.source.is_backup)
+        if self.policy is MemoryPolicy.HOLD and (split := next(splits, None)):
+            split.report_full_memory()
+
+    def estimate_row_bytes(self) -> float:
+        """Return the memory that the rows of the final allocation would take, if they shared none."""
+        file_byte_count = sum(split.source.split.byte_count for split in self.splits.values())
+        return self.memory_ratio * max(file_byte_count, self.expected_byte_count, 1.0)
+
+
+@dataclass(eq=False)
 class PipelineSplit:
+    allocation: SlotAllocation
     index: int
     source: SplitSource
     cached: CachedSplit
@@ -68,9 +133,19 @@ class PipelineSplit:
     """These three describe its current or last scan."""
 
     @property
-    def priority(self) -> tuple[bool, bool]:
+    def priority(self) -> tuple[int, bool, bool]:
         """The lowest is loaded first."""
-        return self.source.is_backup, self.scan is None
+        return -self.allocation.priority, self.source.is_backup, self.scan is None
+
+    @property
+    def is_streamed_backup(self) -> bool:
+        """Beside summaries, a backup gets memory as a primary does, or else it would be read in each round."""
+        return self.source.is_backup and self.allocation.get_anchor is None
+
+    def report_full_memory(self) -> None:
+        if not self.needs_memory:
+            self.needs_memory = True
+            self.allocation.on_change()
 
     def estimate_row_count(self, rows_per_byte: float | None) -> float:
         if rows_per_byte is None:
@@ -85,7 +160,7 @@ class PipelineSplit:
         return index not in self.cached.chunks and not (self.scan and index in self.taken_chunks)
 
     def needs_load(self) -> bool:
-        if self.failure or (self.is_deferred and not self.scan):
+        if self.failure or (self.is_deferred and not self.scan) or self.cached.is_resident:
             return False
         return self.cached.summary is None or any(map(self.needs_chunk, range(len(self.cached.chunk_summaries))))
 
@@ -97,11 +172,6 @@ class PipelineSplit:
         return [
             index for index in self.list_finished_chunks() if not self.scan or (self, index) != self.scan.last_chunk
         ]
-
-    def evict_chunk(self, index: int) -> int:
-        """Return the chunk's size in bytes."""
-        self.is_deferred = True
-        return self.cached.chunks.pop(index).byte_count
 
     def get_state(self) -> SplitState:
         cached = self.cached
@@ -118,6 +188,7 @@ class PipelineSplit:
 class Scan:
     """One pass over some of the allocated splits."""
 
+    allocation: SlotAllocation
     policy: MemoryPolicy = MemoryPolicy.STREAM
     is_aborted: bool = False
     is_complete: bool = False

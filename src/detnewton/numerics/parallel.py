@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -18,11 +18,18 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item], th
         yield from map(function, items)
         return
     with ThreadPoolExecutor(thread_count) as executor:
-        pending: deque[Future[Result]] = deque()
-        for item in items:
-            pending.append(executor.submit(function, item))
-            del item  # `items` may wait for its memory.
-            if len(pending) >= 2 * thread_count:
-                yield pending.popleft().result()
-        while pending:
+        yield from map_in_executor(function, items, thread_count, lambda: executor)
+
+
+def map_in_executor(
+    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int, get_executor: Callable[[], Executor]
+) -> Iterator[Result]:
+    """As `map_in_threads`, in threads that other callers may share. The executor is chosen for each item."""
+    pending: deque[Future[Result]] = deque()
+    for item in items:
+        pending.append(get_executor().submit(function, item))
+        del item  # `items` may wait for its memory.
+        if len(pending) >= 2 * thread_count:
             yield pending.popleft().result()
+    while pending:
+        yield pending.popleft().result()

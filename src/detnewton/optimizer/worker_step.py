@@ -8,7 +8,8 @@ from both, and the mean of the workers' targets is the exact gradient.
 
 import dataclasses
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
-from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.parallel import map_in_executor, map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
@@ -77,7 +78,11 @@ class _SliceResult(NamedTuple):
 class WorkerStep:
     """Answers the requests of one retrain. Its caches save time only; a new instance answers correctly."""
 
-    def __init__(self, worker: str, site: str, thread_count: int) -> None:
+    def __init__(
+        self, worker: str, site: str, thread_count: int, get_executor: Callable[[], Executor] | None = None
+    ) -> None:
+        """Without `get_executor`, each evaluation starts threads of its own."""
+        self._get_executor = get_executor
         self._worker = worker
         self._site = site
         self._thread_count = thread_count
@@ -171,6 +176,12 @@ class WorkerStep:
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
         snapshots, reservoir, hessian_sum, *_ = accumulators
+        get_executor, thread_count = self._get_executor, self._thread_count
+
+        def describe_columns(item: WeightedRows) -> None:
+            moment_parts.append((item.index, _apply_decay(item.rows.moments, item.decay)))
+            column_sample = item.rows.column_sample if isinstance(item.rows, SummarizedRows) else None
+            snapshots.add_columns(item.age, item.index, item.rows, column_sample)
 
         def list_jobs(item: WeightedRows) -> list[_SliceJob]:
             index, rows = item.index, item.rows
@@ -179,9 +190,10 @@ class WorkerStep:
             owed = [position for position, missing in enumerate(missing_splits) if index in missing]
             owed_indices.update(owed)
             if task.base is None or any(task.pending[position].is_start for position in owed):
-                moment_parts.append((index, _apply_decay(rows.moments, item.decay)))
-                column_sample = rows.column_sample if isinstance(rows, SummarizedRows) else None
-                snapshots.add_columns(item.age, index, rows, column_sample)
+                if get_executor and not rows.has_moments:  # They take a pass over the tiles.
+                    get_executor().submit(describe_columns, item).result()
+                else:
+                    describe_columns(item)
             slice_indices.extend([index] * len(rows.slices))
             return [_SliceJob(item, position, owed) for position in range(len(rows.slices))]
 
@@ -190,7 +202,8 @@ class WorkerStep:
 
         # No variable refers to a finished chunk, whose memory the next one may need.
         jobs, results = itertools.chain.from_iterable(map(list_jobs, splits)), []
-        for result in map_in_threads(evaluate_slice, jobs, self._thread_count):
+        arguments = evaluate_slice, jobs, thread_count
+        for result in map_in_executor(*arguments, get_executor) if get_executor else map_in_threads(*arguments):
             if hessian_sum is not None and result.hessian is not None:
                 hessian_sum.add_slice(result.hessian, result.decay)
             results.append(result._replace(hessian=None))

@@ -6,10 +6,12 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
 from contextlib import suppress
 from functools import lru_cache, partial
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.data.fingerprint_cache import FingerprintCache
@@ -19,15 +21,15 @@ from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RoundKind
-from detnewton.formats.settings import compute_decay
+from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.worker_step import IdWorkerStep
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.inventory import Listing
+from detnewton.nodes.worker.processors import Processors
 from detnewton.nodes.worker.profiler import Profiler
-from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.objective.corrections import attach_id_files
@@ -61,6 +63,7 @@ class SplitHost:
         assignment: Assignment,
         listing: Listing,
         pipeline: SplitPipeline,
+        processors: Processors,
         fingerprints: FingerprintCache,
         on_result: Callable[[int, PartResult | None], None],
         previous: "SplitHost | None",
@@ -68,13 +71,18 @@ class SplitHost:
         self.listing = listing
         self._identity = identity
         self._assignment = assignment
+        self._slot = assignment.slot
         self._pipeline = pipeline
+        self._processors = processors
         self._fingerprints = fingerprints
         self._on_result = on_result
         self._profiler: Profiler | None = None
-        self.refresh: SummaryRefresh | None = None
-        """Set once the retrain has published a model that rests on summaries."""
-        pipeline.set_policy(MemoryPolicy.STREAM)
+        self.renewal_anchor: tuple[np.ndarray, int] | None = None
+        """With the window's length. Set once the retrain has published a model that rests on summaries."""
+        pipeline.set_policy(MemoryPolicy.STREAM, slot=self._slot)
+        self.columns: ColumnKey | None = _predict_columns(assignment, previous.columns if previous else None)
+        """Those of its rounds, as far as they are known."""
+        self._decode_columns = lru_cache(1)(lambda data: decode_value(data, Columns))
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
@@ -97,7 +105,7 @@ class SplitHost:
         for key, (snapshot, split) in splits.items():
             with suppress(DetnewtonError, KeyError):
                 source = self._build_own_source(AllocatedSplit(split, ages[snapshot], is_backup=False))
-                keys += [key] * self._pipeline.is_cached(source, self._assignment.data_settings)
+                keys += [key] * self._pipeline.is_cached(source)
         return keys
 
     def preload_splits(self) -> dict[int, tuple[str, Split]]:
@@ -112,8 +120,7 @@ class SplitHost:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
-        names, encoding = plan_encoding(names, settings)
-        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names)), encoding))
+        self._allocate_splits(sources, _plan_columns(names, settings))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 
@@ -122,22 +129,23 @@ class SplitHost:
         sources = (source for source in self._pipeline.list_loading_sources() if source.split.part_count == 1)
         return [file for s in sources if s.verification and not s.verification.digest for file in s.files]
 
-    def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey) -> None:
-        assignment = self._assignment
-        self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.slot, assignment.has_local_steps)
+    def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey, expected_byte_count: float = 0) -> None:
+        snapshots, has_local_steps = self._assignment.snapshots, self._assignment.has_local_steps
+        self.columns = key if sources else self.columns
+        self._pipeline.allocate_splits(sources, key, snapshots, self._slot, has_local_steps, expected_byte_count)
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
-        self._pipeline.expected_byte_count = expected_byte_count
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
-        columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        columns, settings = self._decode_columns(request.columns), self._assignment.data_settings
         corrections = attach_id_files(columns.corrections, request.vectors)
         for index, split in splits.items():
             try:
                 sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
-        self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
+        key = ColumnKey(settings, columns.names, columns.encoding)
+        self._allocate_splits(sources if request.task else {}, key, expected_byte_count)
         if request.task:
             self._profiler = None
         else:
@@ -146,7 +154,7 @@ class SplitHost:
 
     def set_request(self, request: RoundRequest, reference_blob: bytes | None) -> None:
         if request.holds_rows or not request.task:
-            self._pipeline.set_policy(MemoryPolicy.HOLD if request.holds_rows else MemoryPolicy.STREAM)
+            self._pipeline.set_policy(MemoryPolicy.HOLD if request.holds_rows else MemoryPolicy.STREAM, slot=self._slot)
             return
         try:
             task = decode_value(request.task, RoundTask)
@@ -154,9 +162,9 @@ class SplitHost:
             return  # `_run_part` gets the same error, and reports it as a failure of its splits.
         frame = task.frame or task.summary_query.frame if task.summary_query else None
         build = partial(build_anchor, task.candidates[0], frame, reference_blob) if frame and reference_blob else None
-        self._pipeline.set_policy(_POLICIES[task.row_source], build)
+        self._pipeline.set_policy(_POLICIES[task.row_source], build, self._slot)
         if build and task.summary_query and task.kind is RoundKind.RENEWAL:
-            self.refresh = SummaryRefresh(self._pipeline, task.candidates[0], task.summary_query.window)
+            self.renewal_anchor = task.candidates[0], task.summary_query.window
 
     def start_part(
         self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool
@@ -166,10 +174,11 @@ class SplitHost:
             evaluate = self._profiler.create_part(number, splits, is_supplement)
         else:
             self._scans = {other: scan for other, scan in self._scans.items() if not scan.is_complete}
-            scan = self._scans[number] = self._pipeline.start_scan(() if request.is_pilot else splits)
+            scan = self._scans[number] = self._pipeline.start_scan(() if request.is_pilot else splits, slot=self._slot)
             scan.indices = splits * request.is_pilot  # A pilot's part stands for them, whichever of their rows it has.
             source = request.tag.round_number, {index: self._splits[index].split for index in splits}, request.columns
-            row_count = self._pipeline.estimate_row_count(i for i, split in self._splits.items() if not split.is_backup)
+            primaries = [index for index, split in self._splits.items() if not split.is_backup]
+            row_count = self._pipeline.estimate_row_count(primaries, self._slot)
 
             def evaluate() -> PartResult | None:
                 return self._evaluate_scan(scan, request, reference_blob, row_count, None if is_supplement else source)
@@ -208,7 +217,7 @@ class SplitHost:
         return progress
 
     def get_usage(self) -> tuple[int, int]:
-        return self._pipeline.read_byte_count, self._pipeline.estimate_capacity()
+        return self._pipeline.read_byte_count, self._pipeline.estimate_capacity(self._slot)
 
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
@@ -237,7 +246,11 @@ class SplitHost:
         return SplitSource(item.split, find_files(snapshot, item.split), snapshot, item.age, item.is_backup)
 
     def _create_step(self) -> WorkerStep:
-        return WorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
+        def get_executor() -> Executor:
+            return processors.get_executor(pipeline.rank_priority(slot))
+
+        processors, pipeline, slot = self._processors, self._pipeline, self._slot  # The step may outlive this host.
+        return WorkerStep(self._identity.name, self._identity.site, pipeline.thread_count, get_executor)
 
     def _run_part(self, number: int, splits: list[int], evaluate: Callable[[], PartResult | None]) -> None:
         result = None
@@ -317,12 +330,21 @@ class _HessianCache:
         self.source_id = 0
 
 
+def _plan_columns(names: list[str], settings: DataSettings) -> ColumnKey:
+    names, encoding = plan_encoding(names, settings)
+    return ColumnKey(settings, tuple(sorted(names)), encoding)
+
+
+def _predict_columns(assignment: Assignment, previous: ColumnKey | None) -> ColumnKey | None:
+    """An encoding that depends on a profile is mostly that of the `previous` retrain."""
+    settings = assignment.data_settings
+    if assignment.feature_names and not settings.needs_encoding:
+        with suppress(DetnewtonError):  # The leader gets the same error.
+            return _plan_columns(assignment.feature_names, settings)
+    return previous if previous and previous.settings == settings else None
+
+
 def _remove_versions(split: Split) -> Split:
     """Return `split` as the leader plans it if it cannot list the files itself."""
     file, *packed_files = (replace(file, version="", change_time_ns=0) for file in split.files)
     return replace(split, file=file, packed_files=tuple(packed_files))
-
-
-@lru_cache(maxsize=1)
-def _decode_columns(data: bytes) -> Columns:
-    return decode_value(data, Columns)

@@ -9,36 +9,35 @@ import numpy as np
 
 from detnewton.data.pipeline import Scan, ScanAbortedError, SplitPipeline
 from detnewton.data.scans import MemoryPolicy
+from detnewton.numerics.parallel import map_in_threads
 
 logger = logging.getLogger(__name__)
 
 
 class SummaryRefresh:
-    """It follows a renewal, whose request has given the pipeline `point` as its anchor."""
+    """It follows the renewals, whose requests have given the pipeline their points as anchors."""
 
-    def __init__(self, pipeline: SplitPipeline, point: np.ndarray, window: int) -> None:
-        self._pipeline, self._point = pipeline, point
-        self._max_age = window - 2
-        """An older snapshot is not in the next window."""
+    def __init__(self, pipeline: SplitPipeline, points: dict[str, tuple[np.ndarray, int]]) -> None:
+        """`points` has each slot's anchor and window length."""
+        self._pipeline = pipeline
+        self._points = {slot: (point, window - 2) for slot, (point, window) in points.items()}
+        """A snapshot above that age is not in the next window."""
         self._lock = threading.Lock()
-        self._scan: Scan | None = None
-        self._is_started = self._is_stopped = False
+        self._scans: list[Scan] = []
+        self._is_stopped = False
 
     def refresh_splits(self) -> None:
         """Read one split at a time, the stalest first. A failed read ends it, since it has cost a summary."""
         pipeline, split_count, first_byte_count = self._pipeline, 0, self._pipeline.read_byte_count
-        with self._lock:
-            if self._is_started:
-                return
-            self._is_started = True
         with suppress(ScanAbortedError):
-            for index in pipeline.list_stale_splits(self._point, self._max_age):
-                with self._lock:
+            for indices in pipeline.list_stale_splits(self._points):
+                with self._lock, pipeline.start_scans_together():
                     if self._is_stopped:
                         break
-                    scan = self._scan = pipeline.start_scan([index], MemoryPolicy.RESUMMARIZE)
-                deque(pipeline.read_scan(scan), maxlen=0)
-                if not scan.indices:
+                    policy = MemoryPolicy.RESUMMARIZE
+                    self._scans = [pipeline.start_scan([index], policy, slot) for slot, index in indices.items()]
+                list(map_in_threads(lambda scan: deque(pipeline.read_scan(scan), 0), self._scans, len(self._scans)))
+                if not all(scan.indices for scan in self._scans):
                     break
                 split_count += 1
         if split_count:
@@ -48,5 +47,5 @@ class SummaryRefresh:
     def stop_refresh(self) -> None:
         with self._lock:
             self._is_stopped = True
-            if self._scan:
-                self._pipeline.stop_scan(self._scan)
+            for scan in self._scans:
+                self._pipeline.stop_scan(scan)
