@@ -203,6 +203,12 @@ def _select_columns(
         if hasattr(type(rows), "_get_column_array"):
             return _select_pandas_columns(terms, rows, column_names)
         return [rows[name] for name in names]
+    if fields := _select_struct_fields(rows, present, names):
+        stored = {fold_column_name(name) for name in names}
+        column_names = [name for name in column_names if fold_column_name(str(name)) in stored]
+        rows = {name: rows[name] for name in column_names if column_names.count(name) == 1} | fields
+        column_names += fields
+        present = set(column_names)
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
         unused_names: dict[str, list[str]] = {}
@@ -238,6 +244,16 @@ def _select_columns(
         except IndexError:
             raise InputError(f"the model needs {name!r}, but the vectors in {stored_name!r} are shorter") from None
     return columns
+
+
+def _select_struct_fields(rows: Any, column_names: Set[Any], names: list[str]) -> dict[str, Any]:
+    """Return the values of the absent columns `PARENT.FIELD` that are fields of a struct, or vectors in one."""
+    if not (dotted_names := {name for name in names if "." in name and name not in column_names}):
+        return {}
+    from detnewton.struct_fields import select_fields
+
+    dotted_names |= {element[0] for element in map(parse_element_name, dotted_names) if element}
+    return select_fields(rows, column_names, dotted_names - column_names)
 
 
 def _select_pandas_columns(terms: Sequence[Term], frame: Any, column_names: list[Any]) -> list[Any]:

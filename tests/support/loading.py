@@ -5,7 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from detnewton.data.chunks import summarize_split
-from detnewton.data.loading import SplitReader, SplitSource, read_feature_names
+from detnewton.data.feature_names import find_feature_names
+from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.settings import DataSettings
@@ -49,7 +50,7 @@ def load_shard(
 ):
     """Load every part of every file of `shard`, with the features of its first file."""
     files, settings = find_shard_files(str(directory), shard), settings or DataSettings()
-    loaded = LoadedRows(read_feature_names(files[0], settings)[0], [], [])
+    loaded = LoadedRows(find_feature_names(files[:1], settings)[0], [], [])
     for file in files:
         entry = FileEntry(0, shard, file.path.rpartition("/")[2], file.size, file.format is FileFormat.PARQUET)
         for part in range(part_count):

@@ -144,7 +144,9 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     """Add the options of `DataSettings`. An omitted option is None."""
     add_dialect_options(parser)
     group = parser.add_argument_group("columns and rows")
-    group.add_argument("--label", metavar="COLUMN", help="0/1, -1/+1 or boolean labels (default: label)")
+    group.add_argument(
+        "--label", metavar="COLUMN", help="0/1, -1/+1, booleans, or with --weight click rates (default: label)"
+    )
     group.add_argument("--weight", metavar="COLUMN", help="sample weights")
     group.add_argument("--offset", metavar="COLUMN", help="values added to the log-odds")
     for option, text in (

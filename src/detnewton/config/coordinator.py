@@ -68,6 +68,10 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     require_marker: bool = True
     """Without `shards` or a manifest, take the files present for the whole snapshot only once it has a marker.
     If false, it suffices that they include every shard of the preceding snapshots."""
+    completion: Literal["marker", "parent-marker", "job-commit"] = "marker"
+    """What else stands for a snapshot's own marker. "parent-marker": one in a directory above it, up to the root, that
+    is as new as its files. "job-commit": it has files, and no staging directory holds more. Both are unsafe unless one
+    job writes the whole snapshot. See journal/partitions-without-markers.md"""
     trust_first_snapshot: bool = False
     """Without `require_marker`, take a snapshot that has no predecessor as complete. `cluster up` sets this, so that
     plain files need no marker. A deployment would train on a half-written one. See journal/shard-registrations.md"""

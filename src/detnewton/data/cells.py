@@ -63,10 +63,14 @@ def read_finite_values(span: RowSpan, name: str) -> np.ndarray:
     return values
 
 
-def read_labels(span: RowSpan, name: str) -> np.ndarray:
-    """Return the labels as they are stored: 1 for a click, and 0 or -1 otherwise."""
+def read_labels(span: RowSpan, name: str, *, allows_rates: bool) -> np.ndarray:
+    """Return the labels as they are stored: 1 for a click, 0 or -1 for a non-click, or a click rate."""
     values = read_finite_values(span, name)
-    _check_cells((values == 0) | (np.abs(values) == 1), values, name, span, "a label must be 0/1, -1/+1 or boolean")
+    is_valid = (values == 0) | (np.abs(values) == 1)
+    if allows_rates:
+        is_valid |= (values > 0) & (values < 1)
+    advice = "; for aggregated rows, use the click rate in [0, 1] as the label and the impression count as --weight"
+    _check_cells(is_valid, values, name, span, "a label must be 0/1, -1/+1 or boolean", advice)
     return values
 
 
@@ -81,10 +85,13 @@ def check_finite(values: np.ndarray, name: str, span: RowSpan) -> None:
     _check_cells(is_valid, values, name, span, f"a value must be finite and at most {MAX_MAGNITUDE} in magnitude")
 
 
-def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str) -> None:
+def _check_cells(
+    is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str, advice: str = ""
+) -> None:
     if not is_valid.all():
         index = int(is_valid.argmin())
-        raise describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
+        value = "NaN" if np.isnan(values[index]) else values[index]
+        raise describe_cell(name, span, index, f"{rule}, got {value}{advice}")
 
 
 def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[Iterator[Any], np.ndarray]:

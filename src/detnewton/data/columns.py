@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from detnewton.cell_text import NUMBER
 from detnewton.data.csv_header import ENCODING_ADVICE
@@ -63,15 +64,41 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
-        selected = match_patterns(names, settings.features, "features")
+        selected = _match_with_structs(table, names, settings.features, "features")
         names = [name for name in names if name in selected]
-    excluded = match_patterns(table.schema.names, settings.exclude, "exclude")
+    excluded = _match_with_structs(table, table.schema.names, settings.exclude, "exclude")
     names = [name for name in names if name not in excluded]
     if not names:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
     id_names = {name for pattern in settings.ids or () for name in match_names(names, pattern)}
     list_names = {field.name for field in table.schema if pa.types.is_nested(field.type)} & id_names if id_names else ()
     return [IdColumn(name, None, table.sparse_lengths.get(name, 0), name in list_names).selected_name for name in names]
+
+
+def _match_with_structs(table: TableFile, names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
+    """A pattern that matches a struct column matches all of its fields."""
+    matched = match_patterns([*names, *table.struct_types], patterns, setting)
+    prefixes = tuple(f"{name}." for name in matched.intersection(table.struct_types))
+    return matched | {name for name in names if name.startswith(prefixes)}
+
+
+def narrow_settings(table: TableFile, settings: DataSettings) -> tuple[DataSettings, dict[tuple[str, str], InputError]]:
+    """Return `settings` without the patterns that match no column here, and need to match only in another file.
+
+    The dictionary has, by setting and pattern, the error for the case that no file has a match.
+    """
+    names, errors, changes = [*table.schema.names, *table.struct_types], {}, {}
+    for setting in ("exclude", "features", "categorical", "ids", "bucket") if settings.missing else ("exclude",):
+        patterns = getattr(settings, setting) or ()
+        for pattern in patterns:
+            try:
+                match_patterns(names, (pattern,), setting)
+            except InputError as error:
+                errors[setting, pattern] = InputError(f"file {table.path}: {error}")
+                changes[setting] = tuple(item for item in patterns if (setting, item) not in errors)
+    if changes.get("features") == ():  # That would select every column.
+        del changes["features"]
+    return replace(settings, **changes), errors
 
 
 def check_id_columns(table: TableFile, columns: Iterable[IdColumn]) -> None:
@@ -101,6 +128,9 @@ def check_columns(
         name = table.resolve_name(requested_name)
         if name in table.vector_types:
             raise InputError(f"column {name!r} holds vectors, expected one number in each row")
+        if name in table.struct_types:
+            example = f"{name}.{table.struct_types[name].names[0]}"
+            raise InputError(f"column {name!r} is a struct, expected one of its fields, such as {example!r}")
         if counts[name] == 0:
             raise InputError(f"column {name!r} is missing; {_describe_columns(table)}")
         if (other_name := requested_names.setdefault(name, requested_name)) != requested_name:

@@ -13,7 +13,8 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from detnewton.cell_text import NUMBER
-from detnewton.data.names import get_codec
+from detnewton.data.content_formats import describe_other_format
+from detnewton.data.names import get_codec, has_compression_suffix
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import CsvDialect
@@ -26,6 +27,7 @@ ENCODING_ADVICE = "state the file's encoding, such as --encoding cp1252"
 
 _DELIMITERS = ",;\t|"
 _SAMPLE_BYTES = 2**20
+_FORMAT_SAMPLE_BYTES = 2**16
 _SAMPLE_CELL_COUNT = 20_000
 _MAX_HEADER_LINE = 32
 
@@ -90,6 +92,11 @@ def open_text(file: DataFile, dialect: CsvDialect) -> Iterator[pa.NativeFile]:
 
 
 def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
+    with file.open_stream() as source:
+        if description := describe_other_format(source.read(_FORMAT_SAMPLE_BYTES)):
+            raise InputError(f"the content is not CSV text, but {description}")
+    if has_compression_suffix(file.path) and not get_codec(file.path):
+        raise InputError("the content is not CSV text, but compressed: decompress it, or use .gz, .bz2, .zst or .lz4")
     with open_text(file, dialect) as source:
         sample = source.read(_SAMPLE_BYTES)
     raw_lines = sample.splitlines(keepends=True)

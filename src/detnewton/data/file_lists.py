@@ -13,12 +13,12 @@ import pyarrow.parquet as pq
 
 from detnewton.data.data_file import DataFile, Directory
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.names import FileFormat, is_auxiliary, parse_file_name
+from detnewton.data.names import SUCCESS_MARKER, FileFormat, is_auxiliary, is_part_name, parse_file_name
 from detnewton.errors import InputError
 
 _FILE_LIST_NAME = re.compile(
     r"(?!_common_metadata$|_manifest\.json$|\.)(_(.*[-_.])?(metadata|files|file_?list|index)|metadata|.*manifest)"
-    r"(\.(jsonl?|ya?ml|csv|txt))?",
+    r"(\.(jsonl?|ya?ml|csv|txt))?|_SUCCESS",
     re.IGNORECASE,
 )
 """`_common_metadata` has only a schema, and `_manifest.json` has its own check."""
@@ -32,6 +32,11 @@ class FileList(NamedTuple):
     path: str
     relative_paths: frozenset[str]
     """Relative to the list's directory, without percent-encoding."""
+
+    @property
+    def is_exhaustive(self) -> bool:
+        """Hadoop's S3A and manifest committers list in `_SUCCESS` up to 100 files, and only those of the last job."""
+        return not self.path.endswith(f"/{SUCCESS_MARKER}")
 
 
 def find_file_lists(directory: Directory) -> dict[str, FileList]:
@@ -47,18 +52,19 @@ def find_file_lists(directory: Directory) -> dict[str, FileList]:
 
 
 def check_file_list(file_list: FileList, scope: str, files: Mapping[str, DataFile]) -> None:
-    """Raise `InputError` unless `files`, by path, are exactly the listed files at or below the path `scope`."""
+    """Raise `InputError` unless `files`, by path, match the listed files at or below the path `scope`."""
     root = file_list.path.rpartition("/")[0] + "/"
     actual = {unquote(path.removeprefix(root)): file for path, file in files.items()}
     prefix = unquote(f"{scope}/".removeprefix(root))
     expected = {path for path in file_list.relative_paths if f"{path}/".startswith(prefix)}
-    for path in sorted(actual.keys() ^ expected):
+    for path in sorted(actual.keys() ^ expected if file_list.is_exhaustive else expected - actual.keys()):
         if path in actual and _lacks_row_groups(actual[path]):  # `_metadata` names only the files of its row groups.
             continue
         cause = f"not {path}, which may hold removed or uncommitted rows" if path in actual else f"{path} is absent"
         raise InputError(
             f"{file_list.path} lists the current data files, but {cause}: "
-            "make the files match the list, or delete the list if it is outdated"
+            f"make the files match the list, or {'delete' if file_list.is_exhaustive else 'empty'} the list "
+            "if it is outdated"
         )
 
 
@@ -116,4 +122,6 @@ def _iterate_texts(content: bytes) -> Iterator[str]:
 
 def _is_data_path(path: str) -> bool:
     name = path.rpartition("/")[2]
-    return parse_file_name(name)[1] is not None and not is_auxiliary(name)
+    # Without a directory, a part's name may be a size, a column or a job's id.
+    is_part = is_part_name(name) and ("/" in path or "_part_" in name)
+    return (is_part or parse_file_name(name)[1] is not None) and not is_auxiliary(name)

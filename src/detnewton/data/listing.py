@@ -1,7 +1,7 @@
 """The files of a window of snapshots, named in the same way by the coordinators and by every worker."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
@@ -13,6 +13,7 @@ from msgspec import structs
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, get_role_columns, select_features
+from detnewton.data.completion import has_parent_marker, is_staged_in_parent
 from detnewton.data.data_file import Directory
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER, is_listed_directory, is_staging
@@ -54,6 +55,8 @@ class DataLocation:
     """The names of files in a snapshot's top directory that are no data, whatever they contain."""
     suspended_sites: tuple[str, ...] = ()
     """A catalog omits their files. `site_roots` must lack them."""
+    completion: str = "marker"
+    """See `SnapshotSettings.completion`."""
 
     @property
     def is_local(self) -> bool:
@@ -130,7 +133,7 @@ def list_snapshot_files(
 def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:
     """Return the file of a catalog's `entry`, without listing anything."""
     [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
-    file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version)
+    file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version, entry.is_splittable)
     return structs.replace(file, change_time_ns=entry.change_time_ns)
 
 
@@ -156,13 +159,37 @@ def compute_site_digests(
 
 
 def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:
-    """Return whether the snapshot has the file `marker` in the root of `site`, or in every root."""
+    """Return whether the snapshot has the file `marker` in the root of `site`, or in every root.
+
+    What `location.completion` declares stands for that file.
+    """
     for uri in location.get_snapshot_uris(snapshot, site).values():
         store, directory = resolve_uri(uri)
         with translate_read_errors(f"marker {directory}/{marker}"):
-            if store.find_file(f"{directory}/{marker}") is None:
+            if store.find_file(f"{directory}/{marker}") is None and not _is_committed(location, uri, snapshot, marker):
                 return False
     return True
+
+
+def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str) -> bool:
+    if location.completion == "marker":
+        return False
+    store, directory = resolve_uri(uri)
+    try:
+        list_directory = store.list_tree(directory)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    if not (files := list(_iterate_visible_files(list_directory, directory))):
+        return False
+    if location.completion == "parent-marker":
+        return has_parent_marker(store, directory, snapshot, marker, files)
+    return not (_find_staging_entry(list_directory, directory) or is_staged_in_parent(store, directory, snapshot))
+
+
+def _iterate_visible_files(list_directory: Callable[[str], Directory], directory: str) -> Iterator[DataFile]:
+    for name, file in list_directory(directory).items():
+        if is_listed_directory(name):
+            yield from [file] if file else _iterate_visible_files(list_directory, f"{directory}/{name}")
 
 
 def find_staging_path(location: DataLocation, snapshot: str, entries: Iterable[FileEntry]) -> str | None:

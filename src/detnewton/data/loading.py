@@ -17,7 +17,14 @@ import xxhash
 
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
-from detnewton.data.columns import check_columns, check_id_columns, get_role_columns, match_columns, select_features
+from detnewton.data.columns import (
+    check_columns,
+    check_id_columns,
+    get_role_columns,
+    match_columns,
+    narrow_settings,
+    select_features,
+)
 from detnewton.data.corrections import compute_corrections, select_readable_corrections
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.downloads import READ_AHEAD_BYTES
@@ -276,26 +283,35 @@ def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = 
     return BatchSizes()
 
 
-def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool, set[str]]:
-    """Return the file's features in file order, False if it is known to have no rows, and its other columns.
+class FileColumns(NamedTuple):
+    feature_names: list[str]
+    """In file order."""
+    has_rows: bool
+    """False only if the file is known to have none."""
+    unselected_names: set[str]
+    """As `fold_column_name` names them."""
+    unmatched_patterns: dict[tuple[str, str], InputError]
+    """See `narrow_settings`."""
 
-    The other columns are named as by `fold_column_name`.
-    """
+
+def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
     with translate_read_errors(f"file {file.path}"):
         file = file.buffer_ends() if file.format is FileFormat.ARROW else file
         table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
+        settings, unmatched_patterns = narrow_settings(table, settings)
         names = select_features(table, settings)
         is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
-        return names, is_large or any(table.read_spans(list(match_columns(table, names[:1])))), unselected_names
+        has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
+        return FileColumns(names, has_rows, unselected_names, unmatched_patterns)
 
 
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
-    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent
-    one is missing in every row if the settings allow that; otherwise `SplitRows.absent_column` reports it.
+    An absent column is missing in every row if the settings allow that. Otherwise it is invalid in the newest snapshot,
+    and `SplitRows.absent_column` reports it in an older one. Only an older snapshot may have other features.
 
     The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
@@ -521,16 +537,19 @@ def _plan_columns(
             check_columns(table, [], [name])
             segment_names[name] = True
         check_columns(table, [], list(segment_names))
-        check_id_columns(table, id_columns)
-        dense_names, own_fields = divide_columns(select_features(table, settings), settings)
+        optional_names = {*features, *(field.name for field in id_fields)} if settings.missing else set()
+        check_id_columns(table, (column for column in id_columns if column.name not in optional_names))
+        file_settings, _ = narrow_settings(table, settings)
+        dense_names, own_fields = divide_columns(select_features(table, file_settings), file_settings)
         extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]
         extra_names = [name for name in extra_names if name not in inputs and name not in id_inputs]
         mismatch = None
-        if absent_indexes or extra_names:
+        if (absent_indexes and not settings.missing) or extra_names:
+            remedy = "name them in --features" if settings.missing else "add --missing indicator"
             mismatch = (
                 "its columns differ from those of the snapshot's other files: "
                 f"missing {format_names([name for name in features if features[name][0] not in indexes])}, "
-                f"extra {format_names(extra_names)}"
+                f"extra {format_names(extra_names)}; if only some files have these columns, --exclude them or {remedy}"
             )
     except InputError as error:
         mismatch = str(error)

@@ -27,9 +27,14 @@ _FORMATS = {
     **dict.fromkeys(("csv", "tsv", "txt"), FileFormat.CSV),
 }
 _CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "zstd": "zstd", "lz4": "lz4"}
-_COMPRESSION_SUFFIXES = {*_CODECS, "snappy", "br", "xz", "zip"}
+_COMPRESSION_SUFFIXES = {*_CODECS, "snappy", "br", "xz", "zip", "lzo", "deflate"}
 # Hive, Trino and Spark write Parquet files with no format suffix, such as 000000_0 and part-00000-UUID.c000.
 _SUFFIXLESS_PARQUET_NAME = re.compile(r"(\d+_\d+|part-)[^.]*(\.c\d+)?")
+_PART_NAME = re.compile(
+    r"(\d+_\d+|part-)[^.]*(\.c\d+)?"  # Hive, Trino, Athena, Spark, Hadoop and Flink.
+    r"|[^.]*([-_]\d+|\d{3})"  # A counter, as of Redshift, BigQuery, Beam and Snowflake.
+    r"|[^.]*[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^.]*"  # A UUID, as of Firehose.
+)
 _AUXILIARY_FILE_NAME = re.compile(
     r"(readme|license|licence|notice|notes|changelog|requirements|(md5|sha\d+)sums)(\.txt)?|makefile|thumbs\.db"
     r"|desktop\.ini|.*_\$folder\$"
@@ -84,6 +89,16 @@ def get_format(name: str) -> FileFormat:
     return parse_file_name(name)[1] or FileFormat.UNKNOWN
 
 
+def has_compression_suffix(name: str) -> bool:
+    return name.rpartition(".")[2].casefold() in _COMPRESSION_SUFFIXES
+
+
+def is_part_name(name: str) -> bool:
+    """Return whether `name` is that of a numbered part of an export, and does not state the part's format."""
+    stem, _, suffix = name.rpartition(".")
+    return suffix not in _FORMATS and bool(_PART_NAME.fullmatch(stem if has_compression_suffix(name) else name))
+
+
 def sort_names(names: list[AnyStr]) -> Iterable[AnyStr]:
     """One sort would hold the GIL throughout, so this merges runs that take about 10 ms each."""
     runs = [sorted(names[start : start + _SORT_RUN_LENGTH]) for start in range(0, len(names), _SORT_RUN_LENGTH)]
@@ -113,7 +128,9 @@ def is_listed_directory(name: str) -> bool:
 def is_staging(name: str) -> bool:
     """Return whether `name` is that of a file or a directory that exists only until its writer has committed."""
     match = _RSYNC_TEMPORARY_NAME.fullmatch(name)
-    has_data_target = match and (parse_file_name(match["target"])[1] or get_codec(match["target"]))
+    has_data_target = match and (
+        parse_file_name(target := match["target"])[1] or get_codec(target) or is_part_name(target)
+    )
     return bool(_STAGING_NAME.fullmatch(name) or has_data_target)
 
 

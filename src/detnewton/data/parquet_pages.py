@@ -5,7 +5,7 @@ import math
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +17,7 @@ from detnewton.data.downloads import ByteRange
 from detnewton.data.span_input import SpanInput
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
+from detnewton.struct_fields import FieldPath, get_column
 
 _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
@@ -59,6 +60,7 @@ class ParquetLayout:
     """The file's last bytes, with its footer."""
     metadata: pq.FileMetaData
     leaf_indexes: dict[str, list[int]]
+    field_paths: dict[str, FieldPath] = field(default_factory=dict)
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
     _null_counts: np.ndarray | None = None
@@ -171,7 +173,9 @@ class ParquetLayout:
         starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
         fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
-        fields[Job.PHYSICAL_TYPE], fields[Job.IS_OPTIONAL] = types, repetitions == _OPTIONAL
+        fields[Job.PHYSICAL_TYPE], fields[Job.MAX_DEFINITION_LEVEL] = types, repetitions == _OPTIONAL
+        if self.field_paths:
+            fields[Job.MAX_DEFINITION_LEVEL] = [column.max_definition_level for column in metadata.schema]
         is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (chunk_types == types)
         fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
         return jobs
@@ -261,7 +265,7 @@ class SpanPages:
             options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
             reader.open(source, metadata=metadata, **options)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
-                yield reader, batch.column(name)
+                yield reader, get_column(batch, self.layout.field_paths, name)
 
 
 def _count_batch_bytes(size: float, cell_count: float) -> float:

@@ -17,16 +17,20 @@ class RoleReader:
         self._settings = settings
 
     def read_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """Return boolean labels, sample weights, and offsets that include the correction for negative sampling."""
+        """Return labels, sample weights, and offsets that include the correction for negative sampling.
+
+        The labels are boolean, or float64 if there is a click rate among them.
+        """
         settings = self._settings
-        labels = cells.read_labels(span, settings.label)
+        labels = cells.read_labels(span, settings.label, allows_rates=settings.weight is not None)
+        has_rates = ((labels > 0) & (labels < 1)).any()
         context = span.get_context()
         for value in 0, -1:
-            if (labels == value).any():
+            if (labels == value).any() or (has_rates and value == 0):
                 context.add_convention(ConventionKind.NEGATIVE_LABEL, settings.label, value)
         check_conventions(context.conventions.copy())
         weights = np.ones(span.row_count) if settings.weight is None else cells.read_weights(span, settings.weight)
         offsets = np.full(span.row_count, -math.log(settings.negative_sampling_rate))
         if settings.offset is not None:
             offsets += cells.read_finite_values(span, settings.offset)
-        return labels > 0, weights, offsets
+        return labels.astype(np.float64) if has_rates else labels > 0, weights, offsets

@@ -11,6 +11,7 @@ from urllib.parse import quote
 import msgspec
 
 from detnewton.data import table_formats
+from detnewton.data.content_formats import MAGIC_FORMATS, resolve_part_formats
 from detnewton.data.data_file import DataFile as DataFile
 from detnewton.data.data_file import Directory, FileStore
 from detnewton.data.documents import is_document
@@ -22,6 +23,7 @@ from detnewton.data.names import (
     is_auxiliary,
     is_hidden,
     is_listed_directory,
+    is_part_name,
     parse_file_name,
     sort_names,
     validate_name,
@@ -35,7 +37,6 @@ _MAX_EMPTY_STREAM_BYTES = 32
 _EMPTY_CHECKSUM_BYTES = 8
 """The size of Hadoop's `.NAME.crc` for an empty file."""
 _SPARK_PART_NAME = re.compile(r"part-([mr]-)?[0-9]{5}")
-_MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
 _REMOTE_THREAD_COUNT = 32
 
 
@@ -113,7 +114,7 @@ def find_files(uri: str) -> list[DataFile]:
     return files
 
 
-def describe_file(directory_uri: str, path: str, size: int, version: str) -> DataFile:
+def describe_file(directory_uri: str, path: str, size: int, version: str, is_splittable: bool) -> DataFile:
     """Return a file that was listed elsewhere. An empty `path` is `directory_uri` itself.
 
     No request is sent, unless `path` is empty and only the content states the format.
@@ -121,8 +122,11 @@ def describe_file(directory_uri: str, path: str, size: int, version: str) -> Dat
     store, directory = resolve_uri(directory_uri)
     full_path = f"{directory}/{path}" if path else directory
     time_ns = None if version.endswith('"') else int(version or 0)
-    file = DataFile(store, full_path, size, time_ns, get_format(full_path.rpartition("/")[2]), version)
-    return file if path else _detect_format(file)
+    file_format = get_format(name := full_path.rpartition("/")[2])
+    if is_part_name(name):
+        file_format = FileFormat.PARQUET if is_splittable else FileFormat.CSV
+    file = DataFile(store, full_path, size, time_ns, file_format, version)
+    return file if path or file.is_splittable else _detect_format(file)
 
 
 def list_directory_files(store: FileStore, path: str) -> list[DataFile]:
@@ -207,7 +211,7 @@ def _classify_entries(
             raise _describe_hidden_data(f"{path}/{name}")
         elif file is None:
             _check_hidden_directory(list_directory, f"{path}/{name}")
-    return _DirectoryContent(entries, list(file_lists.values()))
+    return _DirectoryContent(entries | resolve_part_formats(entries), list(file_lists.values()))
 
 
 def _check_hidden_directory(list_directory: Callable[[str], Directory], path: str) -> None:
@@ -243,10 +247,10 @@ def _is_empty_partition(file: DataFile, checksums: DataFile | None) -> bool:
 
 
 def _detect_format(file: DataFile) -> DataFile:
-    if file.format is not FileFormat.UNKNOWN:
+    if file.format is not FileFormat.UNKNOWN and not is_part_name(os.path.basename(file.path)):
         return file
     with translate_read_errors(f"file {file.path}"), file.buffer_ends().open_stream() as source:
-        return msgspec.structs.replace(file, format=_MAGIC_BYTES.get(source.read(4), FileFormat.CSV))
+        return msgspec.structs.replace(file, format=MAGIC_FORMATS.get(source.read(4), FileFormat.CSV))
 
 
 def _describe_hidden_data(path: str) -> InputError:

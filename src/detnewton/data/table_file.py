@@ -81,6 +81,8 @@ class TableFile:
     """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
     sparse_lengths: dict[str, int] = field(default_factory=dict)
     """Of the columns of Spark vectors that are too long to be listed as their elements. Each is an id field."""
+    struct_types: dict[str, pa.DataType] = field(default_factory=dict)
+    """The columns that `schema` lists as their fields. They can still be read whole."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
@@ -91,12 +93,12 @@ class TableFile:
 
     @cached_property
     def _names(self) -> set[str]:
-        return {*self.schema.names, *self.vector_types}
+        return {*self.schema.names, *self.vector_types, *self.struct_types}
 
     @cached_property
     def _names_by_folded_name(self) -> dict[str, list[str]]:
         names: dict[str, list[str]] = {}
-        for name in *self.schema.names, *self.vector_types:
+        for name in *self.schema.names, *self.vector_types, *self.struct_types:
             names.setdefault(fold_name(name), []).append(name)
         return names
 

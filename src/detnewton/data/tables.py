@@ -38,6 +38,7 @@ from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
 from detnewton.objective.column_patterns import match_names
+from detnewton.struct_fields import FieldPath, flatten_schema, get_column
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -231,9 +232,10 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         reader = _open_parquet_reader(
             source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
         )
-        indexes = [index for index, path in enumerate(reader.column_paths) if path[0] == name]
+        field_paths = flatten_schema(reader.schema_arrow).paths
+        indexes = _find_leaf_indexes(reader, field_paths)[name]
         for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
-            yield batch.column(name)
+            yield get_column(batch, field_paths, name)
 
 
 def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
@@ -251,18 +253,28 @@ def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     return reader, tail
 
 
+def _find_leaf_indexes(footer: pq.ParquetReader, field_paths: Mapping[str, FieldPath]) -> dict[str, list[int]]:
+    """Return the leaf columns of each column and of each field of a struct."""
+    leaf_indexes: dict[str, list[int]] = {}
+    field_names = {path: name for name, path in field_paths.items()}
+    for index, column_path in enumerate(footer.column_paths):
+        leaf_indexes.setdefault(column_path[0], []).append(index)
+        for depth in range(2, len(column_path) + 1):
+            if name := field_names.get(tuple(column_path[:depth])):
+                leaf_indexes.setdefault(name, []).append(index)
+    return leaf_indexes
+
+
 def _open_parquet(file: DataFile) -> TableFile:
     footer, tail = _read_footer(file)
-    metadata, schema = footer.metadata, footer.schema_arrow
+    metadata, (schema, field_paths, struct_types) = footer.metadata, flatten_schema(footer.schema_arrow)
     # Arrow silently drops the rows beyond a row group's count.
     group_row_count = sum(metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
     if group_row_count < metadata.num_rows:
         raise ValueError(f"its row groups have {group_row_count} rows where the footer states {metadata.num_rows}")
     read_cell_count = _READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
-    leaf_indexes: dict[str, list[int]] = {}
-    for index, column_path in enumerate(footer.column_paths):
-        leaf_indexes.setdefault(column_path[0], []).append(index)
-    layout = ParquetLayout(file, tail, metadata, leaf_indexes)
+    leaf_indexes = _find_leaf_indexes(footer, field_paths)
+    layout = ParquetLayout(file, tail, metadata, leaf_indexes, field_paths)
 
     def read_columns(
         open_input: Callable[[], pa.NativeFile], row_groups: list[int], row_count: int, names: list[str]
@@ -276,7 +288,7 @@ def _open_parquet(file: DataFile) -> TableFile:
                 table = reader.read_row_groups(row_groups, indexes, use_threads=False)
                 if table.num_rows != row_count:
                     raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
-                yield from map(table.column, selected)
+                yield from (get_column(table, field_paths, name) for name in selected)
 
     def read_spans(rows: range, names: list[str]) -> Iterator[RowSpan]:
         spans = {
@@ -289,7 +301,7 @@ def _open_parquet(file: DataFile) -> TableFile:
             yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=byte_count, receive_bytes=receive)
 
     def select_rows(rows: range) -> TableFile:
-        return TableFile(file.path, schema, partial(read_spans, rows))
+        return TableFile(file.path, schema, partial(read_spans, rows), struct_types=struct_types)
 
     return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
 
@@ -309,18 +321,23 @@ def merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[in
 def _open_arrow(file: DataFile, max_span_bytes: int) -> TableFile:
     """The file is not memory-mapped, since rewriting a mapped file ends its reader with SIGBUS."""
     with file.open_input() as source:
-        schema, _ = open_batches(source)
+        schema, field_paths, struct_types = flatten_schema(open_batches(source)[0])
         if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
             data_end, footer_start = find_footer_gap(source)
             check_single_file(file, file.tail, FILE_MAGIC, footer_start - data_end)
     metadata, is_text = schema.metadata or {}, read_text_format(schema) is not None
 
+    def select_columns(names: list[str], batch: pa.RecordBatch) -> pa.RecordBatch:
+        stored_names = dict.fromkeys(field_paths.get(name, (name,))[0] for name in names)
+        batch = validate_batch(batch.select(list(stored_names)), is_text)
+        if field_paths.keys().isdisjoint(names):
+            return batch
+        return pa.record_batch([get_column(batch, field_paths, name) for name in names], names)
+
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with file.open_input() as source:
             batches, first_row = open_batches(source)[1], int(metadata.get(SOURCE_ROW_KEY, 0))
-            yield from merge_batches(
-                batches, first_row, max_span_bytes, lambda batch: validate_batch(batch.select(names), is_text)
-            )
+            yield from merge_batches(batches, first_row, max_span_bytes, partial(select_columns, names))
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
-    return restore_text_table(TableFile(path, schema, read_spans))
+    return restore_text_table(TableFile(path, schema, read_spans, struct_types=struct_types))

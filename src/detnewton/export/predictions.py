@@ -140,9 +140,9 @@ def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema
     fields = []
     for name in keep_columns:
         stored_name = table.resolve_name(name)
-        if (count := [*table.schema.names, *table.vector_types].count(stored_name)) != 1:
+        if (count := [*table.schema.names, *table.vector_types, *table.struct_types].count(stored_name)) != 1:
             raise InputError(f"column {name!r} to keep occurs {count} times, expected once")
-        data_type = table.vector_types.get(stored_name) or table.schema.field(stored_name).type
+        data_type = (table.vector_types | table.struct_types).get(stored_name) or table.schema.field(stored_name).type
         data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
         fields.append((name, _WRITABLE_TYPES.get(data_type, data_type)))
     return pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])

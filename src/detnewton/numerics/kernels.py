@@ -139,8 +139,8 @@ def _replace_margins_by_residuals(
 @compile_kernel()
 def evaluate_row(margin: float, label: float) -> tuple[float, float]:
     """Return the residual and the loss. Nothing overflows or cancels. `math.exp` would prevent vectorisation."""
-    sign = 1.0 - 2.0 * label
-    margin *= sign
+    # From here on, `label` is the share of the class that the margin predicts to be the rarer one.
+    sign, label = (-1.0, 1.0 - label) if margin > 0 else (1.0, 1.0 * label)
     # exp(-|margin|) = 2 ** k * exp(r), with |r| <= ln(2) / 2.
     rounded = _ROUNDING_ADDEND - abs(margin) * (1 / math.log(2))
     negative_k = _ROUNDING_ADDEND - rounded
@@ -149,8 +149,8 @@ def evaluate_row(margin: float, label: float) -> tuple[float, float]:
     exponential = 0.0 if abs(margin) > MAX_MARGIN else power_of_two * _evaluate_polynomial(_EXP_COEFFICIENTS, r)
     # log(1 + exponential) = 2 * atanh(z).
     z = exponential / (2.0 + exponential)
-    loss = (0.0 if margin < 0 else margin) + z * _evaluate_polynomial(_LOG1P_COEFFICIENTS, z * z)
-    return sign * (1.0 if margin > 0 else exponential) / (1.0 + exponential), loss
+    loss = (0.0 if label == 0 else label * abs(margin)) + z * _evaluate_polynomial(_LOG1P_COEFFICIENTS, z * z)
+    return sign * ((1.0 - label) * exponential - label) / (1.0 + exponential), loss
 
 
 @compile_kernel()

@@ -16,10 +16,11 @@ MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
 KERNEL_SIGNATURES = (
-    ("store_columns", "llllddffdd"),
-    ("store_columns", "llllddffdf"),
+    ("store_columns", "lllldddffdd"),
+    ("store_columns", "lllldddffdf"),
     ("decode_chunks", "lBl"),
     ("accumulate_gradients", "ffBdddddf"),
+    ("accumulate_gradients", "ffddddddf"),
     ("accumulate_hessian", "fldddffddd"),
     ("gather_rows", "fldddd"),
     ("read_footer", "Blllll"),

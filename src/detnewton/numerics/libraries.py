@@ -8,7 +8,11 @@ _ID_TYPE_CODES = {
     for signatures in ID_KERNELS.values()
     for name, signature in signatures.items()
 }
-LIBRARIES: dict[str, tuple[tuple[str, str], ...]] = {"dense": KERNEL_SIGNATURES, "ids": tuple(_ID_TYPE_CODES.items())}
+_CLICK_RATE_SIGNATURE = "evaluate_rows", _ID_TYPE_CODES["evaluate_rows"].replace("B", "d")
+LIBRARIES: dict[str, tuple[tuple[str, str], ...]] = {
+    "dense": KERNEL_SIGNATURES,
+    "ids": (_CLICK_RATE_SIGNATURE, *_ID_TYPE_CODES.items()),
+}
 
 
 def find_library(kernel_name: str) -> str:

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from detnewton.numerics.metrics import split_by_class
+
 MAX_BIN_COUNT = 2**20
 
 
@@ -19,10 +21,10 @@ class MarginHistogram:
         """The first entry of each list holds the bins, and the others hold rows that are not merged yet."""
         self._pending_row_count = 0
 
-    def add_rows(self, margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray) -> None:
+    def add_rows(self, margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> None:
         magnitudes = np.abs(margins).view(np.int64)
         self._keys.append(np.where(margins < 0, -magnitudes, magnitudes) >> self._dropped_bit_count)
-        self._weights.append(np.array([weights * ~is_click, weights * is_click]))
+        self._weights.append(split_by_class(labels, weights))
         self._pending_row_count += len(margins)
         if self._pending_row_count >= self._max_bin_count:
             self.compute_weights()

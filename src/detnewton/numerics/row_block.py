@@ -15,6 +15,7 @@ from detnewton.numerics.layout import (
     Statistic,
 )
 from detnewton.numerics.limits import MAX_MAGNITUDE
+from detnewton.numerics.metrics import split_by_class
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.tile_memory import TileMemory
@@ -45,6 +46,7 @@ class RowBlock:
     shifts: np.ndarray
     units: np.ndarray
     labels: np.ndarray
+    """uint8, or float64 if there is a click rate among them."""
     weights: np.ndarray
     """Training weights: zero for held-out rows and for padding."""
     offsets: np.ndarray
@@ -57,6 +59,12 @@ class RowBlock:
         """Return the number of the file's rows that each of `rows` stands for."""
         rates = np.ones(len(rows)) if self.sampling_rates is None else self.sampling_rates[rows].astype(np.float64)
         return np.asarray(1 / np.where((rates > 0) & (rates < 1), rates, 1.0))
+
+    def sum_squared_weights(self) -> float:
+        """A row with a click rate counts as a click and a non-click that share its weight."""
+        if self.labels.dtype == np.uint8:
+            return float(self.weights @ self.weights)
+        return float(np.square(split_by_class(self.labels, self.weights)).sum())
 
     def split_rows(self, target_row_count: int) -> list["RowBlock"]:
         """Return views of nearly equal size that cover the block."""
@@ -134,7 +142,7 @@ class RowBlockBuilder:
             error_columns=np.zeros(0, np.int64),
             shifts=np.zeros(feature_count),
             units=np.ones(feature_count),
-            labels=pad_rows(labels, padded_count, np.uint8),
+            labels=pad_labels(labels, padded_count),
             weights=pad_rows(weights, padded_count, np.float64),
             offsets=pad_rows(offsets, padded_count, np.float64),
             held_out_rows=held_out_rows,
@@ -146,6 +154,7 @@ class RowBlockBuilder:
         self._weight_sum = float(self._block.weights.sum())
         self._click_rows = np.flatnonzero(labels)
         weights = self._block.weights
+        self._click_weights = weights[self._click_rows] * self._block.labels[self._click_rows]
         self._column_weights = weights[:1] if weights[: len(labels)].min() == weights.max() > 0 else weights
         self._memory = memory
         self._errors: dict[int, np.ndarray] = {}
@@ -169,7 +178,7 @@ class RowBlockBuilder:
         block, columns = self._block, sources[:, 2]
         errors = _allocate_errors(len(sources), len(block.weights))
         bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
-        rows = self._sample_rows, self._click_rows, self._column_weights
+        rows = self._sample_rows, self._click_rows, self._click_weights, self._column_weights
         for item_size in set(sources[:, 1].tolist()):
             outputs = block.tiles, errors, self._statistics
             call_kernel("store_columns", sources, bounds, *rows, scratch, *outputs, np.empty(0, f"f{item_size}"))
@@ -204,7 +213,7 @@ class RowBlockBuilder:
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
         block = self._block
-        click_weight_sum = float(block.weights[block.labels > 0].sum())
+        click_weight_sum = float(self._click_weights.sum())
         selected = [Statistic.SHIFT, Statistic.TOTAL, Statistic.SQUARE_TOTAL, Statistic.CLICK_TOTAL]
         shifts, totals, square_totals, click_totals = self._statistics.T[selected]
         divisor = self._weight_sum or 1.0
@@ -257,6 +266,11 @@ def pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
     padded: np.ndarray = np.zeros(padded_count, dtype)
     padded[: len(values)] = values
     return padded
+
+
+def pad_labels(labels: np.ndarray, padded_count: int) -> np.ndarray:
+    has_rates = labels.dtype.kind == "f" and bool(((labels > 0) & (labels < 1)).any())
+    return pad_rows(labels, padded_count, np.float64 if has_rates else np.uint8)
 
 
 def round_up(value: int, multiple: int) -> int:

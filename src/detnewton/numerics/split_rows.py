@@ -89,7 +89,7 @@ class SplitRows:
         self.row_count = sum(block.row_count for block in blocks)
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
-        self.squared_weight_sum = math.fsum(block.weights @ block.weights for block in blocks)
+        self.squared_weight_sum = math.fsum(block.sum_squared_weights() for block in blocks)
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
         self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
@@ -155,7 +155,7 @@ def build_split_rows(
     offsets: np.ndarray | None = None,
     is_held_out: np.ndarray | None = None,
 ) -> SplitRows:
-    """Build a split from `features` (row_count, feature_count) and 0/1 `labels` that are already in memory."""
+    """Build a split from `features` (row_count, feature_count) and `labels` in [0, 1] that are already in memory."""
     row_count, feature_count = features.shape
     if row_count == 0:
         return SplitRows([], feature_count)

@@ -17,6 +17,7 @@ def store_columns(
     bounds: np.ndarray,
     sample_rows: np.ndarray,
     click_rows: np.ndarray,
+    click_weights: np.ndarray,
     weights: np.ndarray,
     scratch: np.ndarray,
     tiles: np.ndarray,
@@ -34,7 +35,7 @@ def store_columns(
     """
     for k in range(len(sources)):
         address, column = cast_address(sources[k, 0]), sources[k, 2]
-        rows, outputs = (sample_rows, click_rows, weights, scratch), (errors[k], statistics[column])
+        rows, outputs = (sample_rows, click_rows, click_weights, weights, scratch), (errors[k], statistics[column])
         if sources[k, 1] == prototype.itemsize:
             values = carray(address, bounds[1], prototype.dtype)
             _store_column(values, bounds[0], rows, tiles, column, outputs)
@@ -50,7 +51,7 @@ def _store_column(
     column: int,
     outputs: tuple[np.ndarray, ...],
 ) -> None:
-    (sample_rows, click_rows, weights, scratch), (errors, statistics) = rows, outputs
+    (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
     shift = _choose_shift(values, sample_rows, scratch)
     _summarize_values(values, shift, first_row, statistics)
     minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
@@ -72,7 +73,7 @@ def _store_column(
     click_total = 0.0
     for k in range(len(click_rows)):
         row = np.uint64(click_rows[k])
-        click_total += weights[row if len(weights) > 1 else np.uint64(0)] * (values[row] - shift)
+        click_total += click_weights[k] * (values[row] - shift)
     statistics[Statistic.CLICK_TOTAL.value] = click_total
     _write_tiles(
         values, shift, 1 / unit, carray(cast_address(scratch.ctypes.data), tiles.shape[2], np.float32), tiles, column

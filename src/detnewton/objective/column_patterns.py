@@ -1,12 +1,17 @@
 """The columns that the names and glob patterns of a setting match."""
 
 import glob
+import re
+from collections.abc import Iterable, Sequence
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
 from detnewton.cell_text import fold_name
 from detnewton.errors import InputError, format_names
 from detnewton.scoring import parse_element_name
+
+_SUBSCRIPT = re.compile(r"\[(:?[0-9]+|:\*)\]\Z")
+"""Of a vector's element, or of `IdColumn.selected_name`."""
 
 
 def match_patterns(names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
@@ -23,6 +28,7 @@ def match_names(names: list[str], pattern: str) -> set[str]:
     """An exact name takes precedence, so that a column such as `price[usd]` can be selected.
 
     An element `NAME[i]` is also matched through `NAME`, and by a pattern such as `NAME[1?]` with literal brackets.
+    A pattern `NAME` that matches nothing else matches the fields `NAME.FIELD`.
     """
     if pattern in names:
         return {pattern}
@@ -35,4 +41,17 @@ def match_names(names: list[str], pattern: str) -> set[str]:
     matched = {
         name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)
     }
-    return matched or {name for name in names if fold_name(name) == fold_name(pattern)}
+    matched = matched or {name for name in names if fold_name(name) == fold_name(pattern)}
+    return matched or {name for name in names if fold_name(name).startswith(f"{fold_name(pattern)}.")}
+
+
+def merge_columns(names: list[str], other_lists: Iterable[Sequence[str]]) -> list[str]:
+    """Return the selected columns `names`, then those that only other files have. A vector keeps its first length."""
+
+    def get_key(name: str) -> str:
+        return fold_name(_SUBSCRIPT.sub("", name))
+
+    for other_names in dict.fromkeys(map(tuple, other_lists)):
+        keys = set(map(get_key, names))
+        names = [*names, *(name for name in other_names if get_key(name) not in keys)]
+    return names

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from detnewton.numerics.layout import MAX_MARGIN
-from detnewton.numerics.metrics import MarginBins
+from detnewton.numerics.metrics import MarginBins, split_by_class, sum_by_class
 from detnewton.numerics.row_block import RowBlock
 from detnewton.optimizer.row_sample import RowSample
 
@@ -119,7 +119,7 @@ def sum_losses(
         _sum_divergences(training_margins, totals, candidate_count),
         None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
-        _sum_duplicate_clicks(training_margins, labels > 0, totals, sample.multiplicities * counts),
+        _sum_duplicate_clicks(training_margins, labels == 1, totals, sample.multiplicities * counts),
     )
 
 
@@ -155,8 +155,10 @@ def _sum_corrections(margins: np.ndarray, weights: np.ndarray, corrections: np.n
 
 
 def _sum_histograms(distances: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> np.ndarray:
-    indices = SNAPSHOT_BINS.find_indices(distances) + SNAPSHOT_BINS.count * (labels > 0)
-    return np.concatenate([np.bincount(row, weights, 2 * SNAPSHOT_BINS.count) for row in indices], dtype=np.float64)
+    indices = SNAPSHOT_BINS.find_indices(distances)
+    return np.concatenate(
+        [sum_by_class(row, labels, weights, SNAPSHOT_BINS.count) for row in indices], dtype=np.float64
+    )
 
 
 def _sum_divergences(margins: np.ndarray, weights: np.ndarray, candidate_count: int) -> np.ndarray:
@@ -175,6 +177,8 @@ def _sum_divergences(margins: np.ndarray, weights: np.ndarray, candidate_count: 
 def _sum_fields(
     margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, multiplicities: np.ndarray | float
 ) -> np.ndarray:
-    losses = np.log1p(np.exp(np.minimum(margins * (1 - 2.0 * labels), MAX_ROW_LOSS)))
-    totals = weights * multiplicities
-    return np.hstack([np.bincount(labels, totals, 2), np.bincount(labels, totals * weights, 2), losses @ totals])
+    class_weights = split_by_class(labels, weights)
+    totals = class_weights * multiplicities
+    non_click_losses, click_losses = np.log1p(np.exp(np.minimum([margins, -margins], MAX_ROW_LOSS)))
+    losses = non_click_losses @ totals[0] + click_losses @ totals[1]
+    return np.hstack([totals.sum(axis=1), (totals * class_weights).sum(axis=1), losses])

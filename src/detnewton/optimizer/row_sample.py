@@ -31,12 +31,13 @@ def sample_rows(block: RowBlock, stride: int) -> RowSample:
         indices: np.ndarray = starts + generator.integers(run_length, size=len(starts))
         return indices[indices < count]
 
-    rare_label = 2 * np.count_nonzero(block.labels) <= block.row_count
-    rare_rows = np.flatnonzero(block.labels[: block.row_count] == rare_label)
+    has_clicks = block.labels[: block.row_count] > 0
+    rare_label = 2 * np.count_nonzero(has_clicks) <= block.row_count
+    rare_rows = np.flatnonzero(has_clicks == rare_label)
     rare_stride = max(1, -(-len(rare_rows) * stride // block.row_count))
     rare_rows = rare_rows[sample_indices(len(rare_rows), rare_stride)]
     common_rows = sample_indices(block.row_count, stride)
-    common_rows = common_rows[block.labels[common_rows] != rare_label]
+    common_rows = common_rows[has_clicks[common_rows] != rare_label]
     rows = np.concatenate([rare_rows, common_rows])
     multiplicities = np.repeat([float(rare_stride), float(stride)], [len(rare_rows), len(common_rows)])
     is_trained = block.weights[rows] > 0

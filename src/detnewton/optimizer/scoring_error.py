@@ -144,7 +144,7 @@ def measure_changes(
     """Return unbiased estimates of the `ScoringField` sums over the training rows of `block`, times `decay`."""
     weights, probabilities = decay * block.weights, (block.weights > 0).astype(float)
     if query.rows_per_loss is not None:
-        losses = np.logaddexp(0, (1 - 2.0 * block.labels) * margins)
+        losses = _compute_losses(margins.astype(np.float64), block.labels)
         probabilities = np.minimum(probabilities, query.rows_per_loss * weights * losses)
     sampled_rows = np.flatnonzero(np.random.default_rng(seed).random(len(weights)) < probabilities)
     chunk_size = min(_CHUNK_VALUE_COUNT // len(query.term_indices), _MAX_CHUNK_ROW_COUNT)
@@ -155,6 +155,16 @@ def measure_changes(
                 chunk = block.take_rows(rows, weights[rows] / probabilities[rows])
                 sums += _measure_chunk(query, point, chunk, probabilities[rows])
     return sums
+
+
+def _compute_losses(margins: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    return np.asarray(np.log1p(np.exp(-np.abs(margins))) + (1.0 * (margins > 0) - labels) * margins)
+
+
+def _compute_residuals(margins: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    """Return the probabilities less the labels, with full relative precision in both tails."""
+    odds, complements = np.exp(-np.abs(margins)), 1.0 - labels
+    return np.asarray(np.where(margins > 0, complements - labels * odds, complements * odds - labels) / (1 + odds))
 
 
 def _read_cells(block: RowBlock, index: int) -> tuple[np.ndarray, np.ndarray]:
@@ -176,18 +186,19 @@ def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock, prob
         magnitudes += np.abs(term)
         counts += term != 0
         terms.append(term)
-    margins, signs = margins + corrections, 1 - 2.0 * block.labels
-    losses, error_bounds = np.logaddexp(0, signs * margins), _bound_margin_error(counts, magnitudes)
-    # The loss is convex, so its largest slope within the error is at the end.
-    worst_cases = block.weights * error_bounds * np.exp(-np.logaddexp(0, -signs * margins - error_bounds))
+    margins = margins + corrections
+    losses, error_bounds = _compute_losses(margins, block.labels), _bound_margin_error(counts, magnitudes)
+    # The loss is convex, so its largest slope within the error is at an end.
+    end_slopes = _compute_residuals(np.array([margins - error_bounds, margins + error_bounds]), block.labels)
+    worst_cases = block.weights * error_bounds * np.abs(end_slopes).max(axis=0)
     is_scored = (worst_cases > _NEGLIGIBLE_LOSS_SHARE * block.weights * losses) & (error_bounds < _MAX_MEASURED_ERROR)
     sums = np.zeros(query.sum_count)
     sums[ScoringField.WORST_CASE], sums[ScoringField.ALLOWANCE] = worst_cases.sum(), worst_cases[~is_scored].sum()
     if not len(rows := np.flatnonzero(is_scored)):
         return sums
-    residuals, terms = -np.expm1(-losses[rows]), [term[rows] for term in terms]
-    slopes = block.weights[rows] * residuals
-    half_curvatures, slopes = slopes * (1 - residuals) / 2, slopes * signs[rows]
+    odds, terms = np.exp(-np.abs(margins[rows])), [term[rows] for term in terms]
+    slopes = block.weights[rows] * _compute_residuals(margins[rows], block.labels[rows])
+    half_curvatures = block.weights[rows] * odds / (1 + odds) ** 2 / 2
     large_cells = [[a[rows] for a in _read_cells(block, i)] for i in query.term_indices[: query.large_count]]
     scorer, exact_margins = _ChunkScorer(factors, terms, large_cells), (margins - exact_offsets)[rows]
     variance_factors, variances = (1 - probabilities[rows]) * (query.rows_per_loss or 0.0) * slopes * slopes, []

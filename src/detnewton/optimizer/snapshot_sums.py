@@ -285,7 +285,7 @@ def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) ->
     weight_sum = float(weights.sum())
     statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
     squares = weights**2
-    squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
+    squared_weight_sums = float(squares @ (1 - labels) ** 2), float(squares @ labels**2)
     regression = _sum_offset_regression(weights / weight_sum, labels, margins, offsets)
     offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
     offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum

@@ -10,6 +10,7 @@ import numpy as np
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.settings import TimingSettings
+from detnewton.objective.column_patterns import merge_columns
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
@@ -56,7 +57,10 @@ class InventoryWait:
 
 
 def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list[str] | None:
-    """Return the names that most bytes have, in their most common order; None until half of the data has a reader."""
+    """Return the names that most bytes have, in their most common order; None until half of the data has a reader.
+
+    With the setting `missing`, the other workers' names follow.
+    """
     inventories = {worker: worker.inventory for worker in workers if worker.is_connected}
     errors = [i.error for w, i in inventories.items() if i and i.is_input_error and not w.has_unverified_copies]
     if errors and len(errors) == len(inventories):
@@ -74,7 +78,7 @@ def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list
             byte_counts[tuple(names)] += byte_count
             set_byte_counts[frozenset(names)] += byte_count
     best = max(byte_counts, key=lambda names: (set_byte_counts[frozenset(names)], byte_counts[names]), default=None)
-    return None if best is None else list(best)
+    return None if best is None else merge_columns(list(best), byte_counts if table.settings.missing else ())
 
 
 def find_unselected_names(window: Window, workers: Collection[Worker]) -> set[str] | None:

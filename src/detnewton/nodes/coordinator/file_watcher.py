@@ -163,7 +163,7 @@ class FileWatcher:
         spec, entries = build_attempt_spec(self._retrain, listing), listing.snapshots[0].files.entries
 
         def read_feature_names() -> tuple[list[str], list[str]]:
-            selected = select_schema_files(entries, lambda entry: entry.byte_count)
+            selected = select_schema_files(entries, lambda entry: entry.byte_count, spec.settings)
             files = [data_listing.locate_file(self._location, spec.snapshot, entry) for entry in selected]
             return find_feature_names(files, spec.settings.get_data_settings())
 

@@ -39,6 +39,7 @@ from detnewton.nodes.coordinator.series import iterate_snapshots, list_unordered
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
+_COMPLETION_ADVICE = '. If one job writes each snapshot, set snapshots.completion to "parent-marker" or "job-commit"'
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
 """As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
@@ -87,7 +88,7 @@ def create_location(
     config: SnapshotSettings, markers: frozenset[str] = frozenset(), suspended_sites: tuple[str, ...] = ()
 ) -> DataLocation:
     site_roots = {site: root for site, root in config.site_roots.items() if site not in suspended_sites}
-    return DataLocation(config.root, site_roots, config.site_partition, markers, suspended_sites)
+    return DataLocation(config.root, site_roots, config.site_partition, markers, suspended_sites, config.completion)
 
 
 class SnapshotInspector:
@@ -249,7 +250,7 @@ class SnapshotInspector:
             if is_newest and not (has_predecessor or manifest or config.trust_first_snapshot):
                 raise IncompleteSnapshotError(
                     f"{problem}, and no earlier snapshot shows how many files to expect; write it after the last file, "
-                    "or set snapshots.trust_first_snapshot"
+                    f"or set snapshots.trust_first_snapshot{_COMPLETION_ADVICE}"
                 )
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
@@ -260,7 +261,7 @@ class SnapshotInspector:
                     "Spark omits it under partitionOverwriteMode=dynamic, or if it writes to a parent directory: "
                     "write it when the job has ended"
                 )
-            raise IncompleteSnapshotError(f"{problem}, so shards may be missing; {remedy}")
+            raise IncompleteSnapshotError(f"{problem}, so shards may be missing; {remedy}{_COMPLETION_ADVICE}")
         exact_shards = {entry.shard for entry in manifest if not entry.is_upper_bound}
         # The path of a file in a shard's directory has more components than the shard's name.
         directory_shards = {entry.shard for entry in files.entries if entry.path.count("/") > entry.shard.count("/")}
@@ -293,6 +294,7 @@ class SnapshotInspector:
             raise IncompleteSnapshotError(
                 f"snapshot {name!r} lacks files of {len(lacking)} of the {len(expected_counts)} shards that earlier "
                 f"snapshots have (first: {lacking[0]!r}); if it is complete, write its {SUCCESS_MARKER} file"
+                f"{_COMPLETION_ADVICE}"
             )
         return has_predecessor
 

@@ -128,7 +128,8 @@ class Storage:
             counted_files = {path: file.count_reads(self.count_bytes) for path, file in newest.files.items()}
             files = list(counted_files.values())
             try:
-                names, listing.unselected_names = find_feature_names(files, assignment.data_settings)
+                selected = select_schema_files(files, lambda file: file.size, assignment.data_settings)
+                names, listing.unselected_names = find_feature_names(selected, assignment.data_settings)
                 paths = _iterate_schema_paths(counted_files, names, assignment.data_settings)
                 listing.feature_names, listing.schema_paths = names, list(islice(paths, _SCHEMA_PATH_COUNT))
             except DetnewtonError as error:
@@ -159,9 +160,10 @@ class Storage:
 
 
 def _iterate_schema_paths(files: dict[str, DataFile], names: list[str], settings: DataSettings) -> Iterator[str]:
-    """Yield the paths of files whose listed version has the features `names`."""
-    for path in select_schema_files(list(files), lambda path: files[path].size):
+    """Yield the paths of files whose listed version has the features `names`, or with `missing` some of them."""
+    for path in select_schema_files(list(files), lambda path: files[path].size, settings):
         with suppress(DetnewtonError), translate_read_errors(f"file {path}"):
-            if set(read_feature_names(files[path], settings)[0]) == set(names):
+            own_names = set(read_feature_names(files[path], settings).feature_names)
+            if own_names <= set(names) if settings.missing else own_names == set(names):
                 files[path].check_unchanged()
                 yield path

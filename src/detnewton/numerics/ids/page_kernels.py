@@ -56,7 +56,7 @@ def _decode_chunk(
         if start >= stop and not is_dictionary:
             continue
         level_start, level_end, values, page_end = unpack_page(job, headers[0], body, page)  # type: ignore[arg-type]
-        if values > page_end:
+        if values > page_end or job[Job.MAX_DEFINITION_LEVEL.value] > 1:
             return 0
         levels[:count] = 1
         if level_start and not _decode_runs(level_start, level_end, 1, sequence[:2], levels[:count]):

@@ -73,7 +73,8 @@ def _evaluate_losses(
         margin = residuals[i] + intercept
         residual, loss = evaluate_row(margin, labels[i])
         margins[i] = min(max(margin, -MAX_MARGIN), MAX_MARGIN)
-        curvature = abs(residual) * (1 - abs(residual)) * (abs(residual) > _MIN_RESIDUAL)
+        probability = min(abs(residual + labels[i] * (labels[i] < 1)), 1.0)  # Of a non-click if the label is 1.
+        curvature = probability * (1 - probability) * (probability > _MIN_RESIDUAL)
         residuals[i], curvatures[i] = weights[i] * residual, weights[i] * curvature
         residual_sum += weights[i] * residual
         loss_sum += weights[i] * loss

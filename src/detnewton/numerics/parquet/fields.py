@@ -44,7 +44,7 @@ class Job(enum.IntEnum):
     BYTE_COUNT = 1
     CODEC = 2
     PHYSICAL_TYPE = 3
-    IS_OPTIONAL = 4
+    MAX_DEFINITION_LEVEL = 4
     ROW_COUNT = 5
     START_ROW = 6
     STOP_ROW = 7

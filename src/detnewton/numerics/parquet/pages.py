@@ -64,6 +64,7 @@ def _decode_chunk(
     address, header, item_size = job[Job.SOURCE_ADDRESS.value], headers[0], job[Job.ITEM_SIZE.value]
     end, row, dictionary_count = address + job[Job.BYTE_COUNT.value], 0, 0
     start_row, stop_row = job[Job.START_ROW.value], job[Job.STOP_ROW.value]
+    max_level = job[Job.MAX_DEFINITION_LEVEL.value]
     # No checksum covers a header, and a wrong count shifts all later rows. Only the counts' total reveals that.
     while row < job[Job.ROW_COUNT.value]:
         is_dictionary, count, encoding, body, address = read_page_header(address, end, capacity, headers, stack)
@@ -81,7 +82,7 @@ def _decode_chunk(
             target, row = job[Job.TARGET_ADDRESS.value] + (row + start - start_row) * item_size, row + count
         if start < stop:
             levels, levels_end, values, page_end = unpack_page(job, header, body, page)
-            if values > page_end or (levels and not _are_all_defined(levels, levels_end, count)):
+            if values > page_end or (levels and not _are_all_defined(levels, levels_end, count, max_level)):
                 return False
             if not _decode_values(
                 job, encoding, values, page_end, start, stop, count, target, dictionary, dictionary_count
@@ -124,7 +125,7 @@ def unpack_page(job: np.ndarray, header: np.ndarray, body: int, page: int) -> tu
         copy_bytes(page, body + level_bytes, size - level_bytes)
     else:
         return 0, 0, 1, 0
-    if header[_TYPE] == _DICTIONARY_PAGE or not job[Job.IS_OPTIONAL.value]:
+    if header[_TYPE] == _DICTIONARY_PAGE or not job[Job.MAX_DEFINITION_LEVEL.value]:
         return 0, 0, values, end
     if not is_v2:
         levels, level_bytes = page + 4, load_value(page, np.int64) & 0xFFFFFFFF
@@ -133,17 +134,22 @@ def unpack_page(job: np.ndarray, header: np.ndarray, body: int, page: int) -> tu
 
 
 @compile_kernel()
-def _are_all_defined(address: int, end: int, count: int) -> bool:
-    """Return whether the runs of 1-bit definition levels start with `count` ones."""
+def _are_all_defined(address: int, end: int, count: int, max_level: int) -> bool:
+    """Return whether the first `count` definition levels equal `max_level`, which must be below 256."""
+    bit_width, packed_levels = 1, 0
+    while max_level >> bit_width:
+        bit_width += 1
+    for index in range(16 // bit_width + 1):
+        packed_levels |= max_level << index * bit_width
     while count > 0:
-        is_packed, run_count, run, address = _read_run(address, end, 1)
+        is_packed, run_count, run, address = _read_run(address, end, bit_width)
         if address > end:
             return False
-        bit_count = min(run_count, count) if is_packed else 1
+        bit_count = min(run_count, count) * bit_width if is_packed else 0
         for k in range((bit_count + 7) // 8):
-            if ~load_byte(run + k) & (1 << min(bit_count - 8 * k, 8)) - 1:
+            if (load_byte(run + k) ^ packed_levels >> 8 * k % bit_width) & (1 << min(bit_count - 8 * k, 8)) - 1:
                 return False
-        if not is_packed and load_byte(run) != 1:
+        if not is_packed and load_byte(run) != max_level:
             return False
         count -= run_count
     return True

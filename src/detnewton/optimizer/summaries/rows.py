@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.numerics.hessian import compute_curvatures
+from detnewton.numerics.metrics import split_by_class
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.numerics.whitening import MAX_LEVERAGE
 from detnewton.optimizer.snapshot_sums import sample_columns
@@ -22,8 +23,8 @@ _CURVATURE_FLOOR = 0.25
 _CLASS_SHARE = 1 / 8
 """Of a sample, drawn from each label regardless of leverage. The release gate's evidence is the rarer one's rows."""
 _BUCKETS_PER_OCTAVE = 2
-_ROW_OVERHEAD_BYTES = 41
-"""A sampled row's label, weight, offset and rate, and its margins at the anchor and at four more points."""
+_ROW_OVERHEAD_BYTES = 40
+"""A sampled row's weight, offset and rate, and its margins at the anchor and at four more points."""
 _MAX_SECOND_ORDER_DIMENSION = 128
 """Beyond it, the Hessian of every row would take longer than reading the rows."""
 _MAX_MATRIX_SHARE = 0.25
@@ -115,7 +116,7 @@ class SummarizedRows(SplitRows):
         self.slices, block = [fit_slice], fit_slice.block
         # Both samples count at the size of the fit sample, so that no decision depends on the check sample.
         self.byte_count = 2 * (block.tiles.nbytes + block.error_tiles.nbytes + _ROW_OVERHEAD_BYTES * len(block.weights))
-        self.byte_count += self.column_sample.byte_count
+        self.byte_count += 2 * block.labels.nbytes + self.column_sample.byte_count
         dimension = len(self.anchor.point)
         is_affordable = 16 * dimension**2 <= _MAX_MATRIX_SHARE * self.share * self._row_byte_count
         is_known = all(not isinstance(p, SampleSlice) or p.hessian_offset is not None for p, *_ in sources)
@@ -129,14 +130,15 @@ class SummarizedRows(SplitRows):
 def sum_classes(rows: SplitRows, rates: np.ndarray | float) -> np.ndarray:
     """Return the `ClassField` values of each label, for a sample with the `rates` of the padded rows."""
     labels = np.concatenate([part.block.labels for part in rows.slices])
-    weights = np.concatenate([part.block.weights for part in rows.slices])
-    return np.array([np.bincount(labels, values, 2) for values in (weights, weights**2, weights**2 / rates)])
+    weights = split_by_class(labels, np.concatenate([part.block.weights for part in rows.slices]))
+    return np.array([values.sum(axis=1) for values in (weights, weights**2, weights**2 / rates)])
 
 
 def _choose_rates(scores: np.ndarray, labels: np.ndarray, share: float) -> np.ndarray:
     """Return rates that rise in proportion to `scores`, and whose minima with 1 have a mean of at most `share`."""
     ordered, count = np.sort(scores), share * len(scores)
-    floors = _CLASS_SHARE * count / np.bincount(labels)[labels]
+    classes = (labels > 0).view(np.uint8)
+    floors = _CLASS_SHARE * count / np.bincount(classes)[classes]
     count -= np.minimum(floors, 1.0).sum()
     # If the rows above an index are certain, the others share what is left of `count`. The true scale is the largest.
     scales = (count - np.arange(len(scores))[::-1]) / np.maximum(ordered.cumsum(), 1e-200)

@@ -8,7 +8,7 @@ import numpy as np
 
 from detnewton.numerics.hessian import compute_curvatures
 from detnewton.numerics.layout import ROW_GROUP_SIZE
-from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_rows
+from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_labels, pad_rows
 from detnewton.numerics.split_rows import RowSlice, SegmentColumn, SliceSums
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.whitening import PRODUCT_ROUNDING
@@ -52,7 +52,7 @@ class SampleSlice(RowSlice):
                 row_count=len(factors),
                 tiles=tiles,
                 error_tiles=_gather_tiles([block.error_tiles for block in blocks], rows),
-                labels=pad_rows(select_values([block.labels for block in blocks]), padded_count, np.uint8),
+                labels=pad_labels(select_values([block.labels for block in blocks]), padded_count),
                 weights=pad_rows(factors * select_values([b.weights for b in blocks]), padded_count, np.float64),
                 offsets=pad_rows(select_values([block.offsets for block in blocks]), padded_count, np.float64),
                 held_out_rows=np.flatnonzero(held_out_weights),
