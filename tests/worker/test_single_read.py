@@ -169,7 +169,7 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
     await leader.assign_window("hour", data_settings=DataSettings(features=features), authority_snapshots=["hour"])
     report = (await wait_until_async(lambda: get_last_shards(leader)))["part"]
     assert (report.files, report.footers) == ({}, {entry.path: hashes.block_list.split()[-1]})
-    await wait_until_async(lambda: not leader.worker._host.list_preloading_files())
+    await wait_until_async(lambda: not leader.worker._slots[""].host.list_preloading_files())
 
     allocate_parts(leader, entry, hashes)
 

@@ -20,6 +20,7 @@ from detnewton.data.roles import RoleReader
 from detnewton.data.segment_columns import join_segment_parts, read_segment_parts
 from detnewton.data.selection import select_span
 from detnewton.data.table_file import BATCH_ROW_COUNT, RowSpan
+from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.numerics.buffers import allocate_buffer
@@ -27,9 +28,10 @@ from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.parquet.fields import SCRATCH_BYTES, STACK_SHAPE, Job
-from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
+from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.corrections import Correction
 from detnewton.row_filter.tree import RowFilter
@@ -94,6 +96,8 @@ class Segment:
     """Those whose columns the file has."""
     list_length: float = 0.0
     """The mean count of a row's entries in `plan.list_names`."""
+    file_index: int = 0
+    """In the split."""
     is_continued: bool = False
     """The next segment is a slice of the same span."""
 
@@ -170,6 +174,9 @@ class Chunk:
             files[segment.context].append(scale_shares(segment, segment.span.receive_bytes(memory)))
         return map(sum, itertools.zip_longest(*map(itertools.chain.from_iterable, files.values()), fillvalue=0.0))
 
+    def collect_conventions(self) -> frozenset[Convention]:
+        return frozenset().union(*(segment.span.get_context().conventions for segment in self.segments))
+
     def read_segment_columns(self) -> list[SegmentColumn]:
         """Return the columns of the setting `segments`."""
         return [
@@ -183,13 +190,14 @@ class ChunkSummary:
     """What remains of a chunk after its eviction."""
 
     column_hashes: bytes
-    byte_count: int
+    byte_count: int = field(compare=False)
     row_count: int
     training_row_count: int
     held_out_weight_sum: float
-    training_weight_sum: float
-    squared_weight_sum: float
-    click_weight_sum: float
+    training_weight_sum: float = field(compare=False)
+    squared_weight_sum: float = field(compare=False)
+    click_weight_sum: float = field(compare=False)
+    """The rounding of these three, and `byte_count`, depend on the other models that share the tiles."""
     conventions: frozenset[Convention] = field(compare=False)
     """They include those of the chunks of its files that were loaded earlier."""
     unselected_row_count: int = 0
@@ -214,30 +222,66 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
     )
 
 
-class ChunkLoader:
-    def __init__(
-        self,
-        chunk: Chunk,
-        roles: Iterable[tuple[np.ndarray, ...]],
-        segment_columns: list[SegmentColumn],
-        memory: TileMemory,
-        id_blocks: Sequence[IdBlock] = (),
-        id_hashes: bytes = b"",
-    ) -> None:
-        """`roles` has the result of `read_roles` for each segment."""
-        self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
-        labels, weights, offsets, is_held_out, is_selected = map(np.concatenate, zip(*roles, strict=True))
+class ChunkRoles:
+    """All that one model reads of a chunk, except its features."""
+
+    def __init__(self, chunk: Chunk) -> None:
+        self.chunk = chunk
+        parts = map(Segment.read_roles, chunk.segments)
+        labels, weights, offsets, is_held_out, is_selected = map(np.concatenate, zip(*parts, strict=True))
         unselected_rows = np.flatnonzero(~is_selected)
         self._unselected_size = len(unselected_rows), float(weights[unselected_rows].sum())
         weights[unselected_rows] = 0
+        self.arrays = RowRoles(labels, weights, offsets, is_held_out)
         self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
-        feature_count = len(self._plan.feature_names)
-        self._builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
-        self._segment_columns, self._id_blocks, self._id_hashes = segment_columns, id_blocks, id_hashes
+        self._segment_columns = chunk.read_segment_columns()
+        self.id_blocks: Sequence[IdBlock] = ()
+        self.id_hashes = b""
+
+    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray) -> ChunkSummary:
+        """Add to `rows`, which have the features and `arrays`, and return their summary."""
+        segments, blocks = self.chunk.segments, [part.block for part in rows.slices]
+        rows.set_unselected_row_count(self._unselected_size[0])
+        for column in self._segment_columns:
+            rows.add_segment_column(column)
+        for block in self.id_blocks:
+            rows.add_id_block(block)
+        if not segments[0].plan.allows_missing:
+            rows.absent_column = min((i for item in segments for i in item.plan.absent_indexes), default=None)
+        return ChunkSummary(
+            column_hashes=column_hashes.tobytes() + self._role_hashes.tobytes() + self.id_hashes,
+            byte_count=rows.byte_count,
+            row_count=rows.row_count,
+            training_row_count=rows.training_row_count,
+            held_out_weight_sum=rows.held_out_weight_sum,
+            training_weight_sum=math.fsum(part.weight_sum for part in rows.slices),
+            squared_weight_sum=rows.squared_weight_sum,
+            click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
+            conventions=self.chunk.collect_conventions(),
+            unselected_row_count=self._unselected_size[0],
+            unselected_weight_sum=self._unselected_size[1],
+        )
+
+
+class ChunkLoader:
+    """Decodes the features of a chunk."""
+
+    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory, tile_row_count: int = 0) -> None:
+        """Without `roles`, the columns are for several models, so an invalid one is omitted and raises no error."""
+        self._chunk, self._is_shared = chunk, roles is None
+        self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
+        if roles is None:
+            zeros = np.zeros(self._row_count, bool)
+            roles = RowRoles(zeros, ~zeros, zeros, zeros)
+        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory, tile_row_count)
+        self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
+        """Those that may not have the file's value in every row."""
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
         self._jobs, self._job_bounds = self._plan_jobs()
 
-    def load_rows(self, thread_count: int, report_progress: Callable[[float], None]) -> tuple[SplitRows, ChunkSummary]:
+    def load_columns(
+        self, thread_count: int, report_progress: Callable[[float], None], encoding: object
+    ) -> StoredColumns:
         columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes], np.int64)
         pages = self._segments[0].span.pages if len(self._segments) == 1 else None
         has_read_ahead = pages is not None and pages.layout.file.is_local and pages.layout.file.has_read_ahead
@@ -252,7 +296,7 @@ class ChunkLoader:
         def store_columns(task: np.ndarray) -> None:
             stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()
             if remaining := [column for column in task.tolist() if column not in stored]:
-                self._store_from_arrow(remaining)
+                self._store_valid_columns(remaining)
             report_progress(len(task) / (len(columns) or 1))
 
         for segment in self._segments:
@@ -260,27 +304,11 @@ class ChunkLoader:
         list(map_in_threads(store_columns, np.array_split(columns, task_count), min(thread_count, task_count)))
         for segment in self._segments:
             segment.span.retain_rows(range(0))
-        rows = SplitRows([self._builder], len(columns))
-        rows.set_unselected_row_count(self._unselected_size[0])
-        for column in self._segment_columns:
-            rows.add_segment_column(column)
-        for block in self._id_blocks:
-            rows.add_id_block(block)
-        if not self._plan.allows_missing:
-            rows.absent_column = min((i for item in self._segments for i in item.plan.absent_indexes), default=None)
-        return rows, ChunkSummary(
-            column_hashes=self._builder.get_column_hashes().tobytes() + self._role_hashes.tobytes() + self._id_hashes,
-            byte_count=rows.byte_count,
-            row_count=rows.row_count,
-            training_row_count=rows.training_row_count,
-            held_out_weight_sum=rows.held_out_weight_sum,
-            training_weight_sum=rows.moments.weight_sum,
-            squared_weight_sum=rows.squared_weight_sum,
-            click_weight_sum=rows.moments.click_weight_sum,
-            conventions=frozenset().union(*(segment.span.get_context().conventions for segment in self._segments)),
-            unselected_row_count=self._unselected_size[0],
-            unselected_weight_sum=self._unselected_size[1],
-        )
+        indexes = self._plan.indexes
+        if self._private_columns:
+            indexes = {name: index for name, index in indexes.items() if index not in self._private_columns}
+        hashes, conventions = self.builder.get_column_hashes().copy(), self._chunk.collect_conventions()
+        return StoredColumns(self.builder.finish_block(), indexes, hashes, encoding, conventions)
 
     def _plan_jobs(self) -> tuple[np.ndarray, list[int]]:
         """Return the jobs by row group and by feature, with targets relative to a column, and each segment's first."""
@@ -313,8 +341,23 @@ class ChunkLoader:
             batch = slice(start, start + self._batch_size)
             call_kernel("decode_chunks", jobs[batch].reshape(-1, len(Job)), scratch, stack)
             if len(decoded := sources[batch][jobs[batch, :, Job.IS_DECODED].all(axis=1)]):
-                stored |= set(decoded[:, 2].tolist()).difference(self._builder.store_addresses(decoded))
+                stored |= set(decoded[:, 2].tolist()).difference(self.builder.store_addresses(decoded))
         return stored
+
+    def _store_valid_columns(self, columns: list[int]) -> None:
+        if self._segments[0].span.selection:
+            self._private_columns.update(columns)
+        try:
+            self._store_from_arrow(columns)
+        except InputError:
+            if not self._is_shared:
+                raise
+            if len(columns) > 1:
+                for column in columns:
+                    self._store_valid_columns([column])
+            else:
+                self._private_columns.update(columns)
+                self.builder.store_columns(columns, [np.zeros(self._row_count, np.float32)])
 
     def _store_from_arrow(self, columns: list[int]) -> None:
         parts = [segment.read_features(columns) for segment in self._segments]
@@ -322,7 +365,7 @@ class ChunkLoader:
         for start in range(0, len(columns), self._batch_size):
             batch = columns[start : start + self._batch_size]
             try:
-                self._builder.store_columns(batch, list(itertools.islice(arrays, len(batch))))
+                self.builder.store_columns(batch, list(itertools.islice(arrays, len(batch))))
             except InvalidValueError:
                 for segment in self._segments:
                     list(segment.read_features(batch, is_checked=True))

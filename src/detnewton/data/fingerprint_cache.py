@@ -73,7 +73,8 @@ class FingerprintCache:
         """From the least to the most recently used."""
         self._retry_times: dict[FingerprintRequest, float] = {}
         self._jobs: dict[FingerprintRequest, _HashingJob] = {}
-        self._polled_requests: set[FingerprintRequest] = set()
+        self._slot_requests: dict[str, Sequence[FingerprintRequest]] = {}
+        self._polled_requests: dict[FingerprintRequest, None] = {}
         self._queue: deque[FingerprintRequest] = deque()
 
     def add_fingerprint(self, file: DataFile, fingerprint: str) -> None:
@@ -104,18 +105,19 @@ class FingerprintCache:
         return self._run_job(request)
 
     def poll_results(
-        self, requests: Sequence[FingerprintRequest], loading_files: Collection[DataFile] = ()
+        self, requests: Sequence[FingerprintRequest], loading_files: Collection[DataFile] = (), slot: str = ""
     ) -> list[FingerprintResult | None]:
-        """Replace the background work by `requests`. Return their results, with None for each that has none yet.
+        """Replace the background work of `slot` by `requests`. Return their results, or None where none is known.
 
         Only this method retries a failure or replaces a hung thread, so call it until every result has a fingerprint.
         `loading_files` are not read, because `add_fingerprint` is expected for them.
         """
         with self._condition:
-            self._polled_requests, now = set(requests), time.monotonic()
+            self._slot_requests[slot], now = requests, time.monotonic()
+            self._polled_requests = dict.fromkeys(item for items in self._slot_requests.values() for item in items)
             for request in filter(self._results.__contains__, requests):
                 self._results.move_to_end(request)
-            unknown = [request for request in requests if request not in self._results]
+            unknown = [request for request in self._polled_requests if request not in self._results]
             self._loading_requests = {FingerprintRequest((file,)) for file in loading_files}.intersection(unknown)
             self._queue = deque(request for request in unknown if request not in self._loading_requests)
             self._queue.extend(r for r, due in self._retry_times.items() if due <= now and r in self._polled_requests)
@@ -123,6 +125,11 @@ class FingerprintCache:
                 threading.Thread(target=self._run_queue, args=(request_to_start,), daemon=True).start()
             is_blocked = self._count_jobs(is_hung=True) >= _MAX_HUNG_COUNT
             return [self._results.get(request) or self._find_timeout(request, is_blocked) for request in requests]
+
+    def close_slot(self, slot: str) -> None:
+        """Its background work ends at the next poll."""
+        with self._condition:
+            self._slot_requests.pop(slot, None)
 
     def _get_success(self, request: FingerprintRequest) -> FingerprintResult | None:
         result = self._results.get(request)

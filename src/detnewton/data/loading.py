@@ -1,12 +1,13 @@
 """Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
 
+import dataclasses
 import heapq
 import itertools
 import math
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext, suppress
-from dataclasses import replace
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from typing import NamedTuple, Protocol
 
@@ -16,7 +17,7 @@ import pyarrow as pa
 import xxhash
 
 from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
-from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
+from detnewton.data.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, ColumnPlan, Segment
 from detnewton.data.columns import (
     check_columns,
     check_filter_columns,
@@ -48,7 +49,6 @@ from detnewton.data.tables import TableFile, is_empty_file, open_stored_table, o
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
-from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
@@ -94,8 +94,11 @@ _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
 _FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
+_MAX_PLAN_COUNT = 256
+"""For one schema: those of every concurrent retrain."""
+_SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
 _PLAN_LOCK = threading.Lock()
-"""Loads start together, and each would otherwise miss the cache of `_plan_columns`."""
+"""Loads start together, and each would otherwise miss the cache of `plan_columns`."""
 
 
 class Verification(Protocol):
@@ -309,6 +312,28 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         return FileColumns(names, has_rows, unselected_names, unmatched_patterns)
 
 
+@dataclass(eq=False)
+class ChunkLayout:
+    """Fixes the boundaries of a split's chunks, whichever models a later read serves. The first read fills it."""
+
+    max_byte_count: int = 0
+    feature_count: int = 0
+    plans: dict[int, ColumnPlan] = dataclasses.field(default_factory=dict)
+    """By file: the plan by whose sizes it is divided."""
+
+
+class FilePlan(NamedTuple):
+    columns: ColumnPlan
+    corrections: tuple[Correction, ...]
+    names: list[str]
+    """Of all columns that are read."""
+
+
+def get_dense_encoding(settings: DataSettings, encoding: Encoding | None) -> Encoding | None:
+    """Return what decides the features' values beside their names."""
+    return msgspec.structs.replace(encoding, id_fields=()) if encoding and settings.needs_encoding else None
+
+
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
@@ -328,6 +353,7 @@ class SplitReader:
         is_direct: bool = False,
         decode_semaphore: AbstractContextManager[object] | None = None,
         dictionaries: SnapshotDictionaries | None = None,
+        layout: ChunkLayout | None = None,
     ) -> None:
         """`is_direct` lets large files bypass the page cache.
 
@@ -336,9 +362,10 @@ class SplitReader:
         """
         self._decode_semaphore = decode_semaphore or nullcontext()
         self._dictionaries = dictionaries or SnapshotDictionaries()
-        self.source, self._settings, self._encoding = source, settings, encoding
-        self._feature_names = tuple(feature_names)
+        self.source, self.settings, self.encoding = source, settings, encoding
+        self.feature_names = tuple(feature_names)
         self._is_direct = is_direct
+        self._layout = layout or ChunkLayout()
         self.estimated_row_count = 1
         self.has_large_pages = False
         """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
@@ -347,7 +374,7 @@ class SplitReader:
 
     def read_chunks(self, max_byte_count: int) -> Iterator[Chunk]:
         """Yield the chunks in order. A row group above `max_byte_count` is divided among several."""
-        first_row = None
+        first_row, self._layout.feature_count = None, self._layout.feature_count or len(self.feature_names)
         for segments in self._group_segments(max_byte_count):
             first_row = segments[0].span.first_row if first_row is None else first_row
             yield (chunk := Chunk(first_row, segments))
@@ -361,7 +388,7 @@ class SplitReader:
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
         column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
         column_count = min(column_count, _MAX_PACKED_COLUMN_COUNT)
-        max_count = 1 if len(self.source.files) == 1 else column_count // (32 + len(self._feature_names))
+        max_count = 1 if len(self.source.files) == 1 else column_count // (32 + self._layout.feature_count)
         max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
         group: list[Segment] = []
         row_count = byte_count = 0
@@ -382,35 +409,35 @@ class SplitReader:
     def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, self._settings, max_span_bytes=max_span_bytes)
+            return open_table(file, self.settings, max_span_bytes=max_span_bytes)
+
+    def plan_file(self, file_index: int, schema: "Schema") -> FilePlan:
+        plan = plan_columns(schema, self.settings, self.feature_names, self.encoding)
+        corrections = _select_corrections(schema, self.source.corrections)
+        names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
+        return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
         thread_count = _choose_file_thread_count(self.source)
         files = map_in_threads(_fetch_schema, self.source.files, thread_count)
-        has_vectors = any(name.endswith("]") for name in self._feature_names)  # Their lengths take another request.
+        has_vectors = any(name.endswith("]") for name in self.feature_names)  # Their lengths take another request.
         open_file = partial(self._open_table, choose_span_bytes(max_byte_count))
         tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
-        for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
+        for file_index, (entry, file, table) in enumerate(zip(split.files, self.source.files, tables, strict=True)):
             with translate_read_errors(f"file {table.path}"):
-                schema = _Schema(table)
                 try:
-                    with _PLAN_LOCK:
-                        plan = _plan_columns(schema, self._settings, self._feature_names, self._encoding)
+                    plan, corrections, names = self.plan_file(file_index, Schema(table))
                 except InputError:
                     if is_empty_file(file):
                         continue
                     raise
                 # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
                 name = entry.path if table.path == file.path else ""
-                roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())
-                corrections = _select_corrections(schema, self.source.corrections)
-                names = [
-                    *get_role_columns(self._settings),
-                    *list_filter_columns(self._settings.row_filter),
-                    *plan.input_names,
-                ]
-                names += [name for correction in corrections for name in correction.column_names]
+                roles, seed = RoleReader(self.settings), xxhash.xxh3_64_intdigest(name.encode())
+                if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
+                    plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
+                    names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
                 spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
                     spans = iter(listed_spans := list(spans))
@@ -423,7 +450,8 @@ class SplitReader:
                     if plan.mismatch is not None and self.source.age == 0:
                         raise InputError(plan.mismatch)
                     self.has_exact_features &= plan.mismatch is None
-                    segment = Segment(span, f"file {table.path}", plan, roles, self._settings.holdout_fraction, seed)
+                    segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
+                    segment = replace(segment, file_index=file_index)
                     if plan.list_names:
                         segment = replace(
                             segment, list_length=count_list_entries(span, plan.list_names) / span.row_count
@@ -438,37 +466,54 @@ class SplitReader:
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
+        with self._receive_chunk(chunk, memory, report_progress) as decoding_share:
+            field_count = len(self.encoding.id_fields or ()) if self.encoding else 0
+            id_share = field_count and decoding_share * field_count / (field_count + len(self.feature_names))
+            roles = self.read_roles(chunk, thread_count, lambda share: report_progress(id_share * share))
+            loader = ChunkLoader(self._encode_chunk(roles.chunk, self.encoding), roles.arrays, memory)
+            stored = loader.load_columns(
+                thread_count,
+                lambda share: report_progress((decoding_share - id_share) * share),
+                get_dense_encoding(self.settings, self.encoding),
+            )
+            rows = SplitRows([stored.block], len(self.feature_names), stored)
+            rows.set_moments(loader.builder)
+            return self.complete_rows(roles, rows, stored.hashes)
+
+    @contextmanager
+    def _receive_chunk(
+        self, chunk: Chunk, memory: TileMemory, report_progress: Callable[[float], None]
+    ) -> Iterator[float]:
+        """Yield the share of the progress that is left to decoding."""
         received_share = 0.0
         for share in chunk.receive_bytes(memory):
             received_share += share
             report_progress(_RECEIVING_SHARE * share)
-        decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
-            if row_filter := self._settings.row_filter:
-                chunk = replace(chunk, segments=[segment.select_rows(row_filter) for segment in chunk.segments])
-            roles = list(map(Segment.read_roles, chunk.segments))
-            segment_columns = chunk.read_segment_columns()
-            id_blocks, id_hashes = list[IdBlock](), b""
-            if id_fields := self._encoding and self._encoding.id_fields:
-                id_share = decoding_share * len(id_fields) / (len(id_fields) + len(self._feature_names))
-                decoding_share -= id_share
-                id_blocks, id_hashes = load_id_blocks(
-                    chunk,
-                    id_fields,
-                    self.source.snapshot,
-                    self._dictionaries,
-                    1 if self.has_large_pages else thread_count,
-                    lambda share: report_progress(id_share * share),
-                )
-            lock = threading.Lock() if self.has_large_pages else None
-            segments = [replace(item, span=encode_span(item.span, self._encoding, lock)) for item in chunk.segments]
-            loader = ChunkLoader(
-                replace(chunk, segments=segments), roles, segment_columns, memory, id_blocks, id_hashes
+            yield 1 - _RECEIVING_SHARE * received_share
+
+    def _encode_chunk(self, chunk: Chunk, encoding: Encoding | None) -> Chunk:
+        lock = threading.Lock() if self.has_large_pages else None
+        segments = [replace(item, span=encode_span(item.span, encoding, lock)) for item in chunk.segments]
+        return replace(chunk, segments=segments)
+
+    def read_roles(self, chunk: Chunk, thread_count: int, report_progress: Callable[[float], None]) -> ChunkRoles:
+        """`report_progress` receives shares of the id fields."""
+        if row_filter := self.settings.row_filter:
+            chunk = replace(chunk, segments=[segment.select_rows(row_filter) for segment in chunk.segments])
+        roles = ChunkRoles(chunk)
+        if id_fields := self.encoding and self.encoding.id_fields:
+            thread_count = 1 if self.has_large_pages else thread_count
+            roles.id_blocks, roles.id_hashes = load_id_blocks(
+                chunk, id_fields, self.source.snapshot, self._dictionaries, thread_count, report_progress
             )
-            rows, summary = loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
-            if self.source.corrections:
-                rows.set_corrections(np.concatenate(list(map(compute_corrections, chunk.segments))))
-            return rows, summary
+        return roles
+
+    def complete_rows(self, roles: ChunkRoles, rows: SplitRows, hashes: np.ndarray) -> tuple[SplitRows, ChunkSummary]:
+        summary = roles.complete_rows(rows, hashes)
+        if self.source.corrections:
+            rows.set_corrections(np.concatenate(list(map(compute_corrections, roles.chunk.segments))))
+        return rows, summary
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""
@@ -476,11 +521,11 @@ class SplitReader:
             return error
         files = self.source.files
         file = next((file for file in files if str(error).startswith(f"file {file.path}: ")), files[0])
-        names = group_feature_names(self._feature_names, self._encoding)
-        return explain_error(error, file, self._settings, self.source.split, names)
+        names = group_feature_names(self.feature_names, self.encoding)
+        return explain_error(error, file, self.settings, self.source.split, names)
 
     def measure_size(self) -> SplitSize:
-        return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
+        return sum_sizes([measure_split(file, self.source.split, self.settings) for file in self.source.files])
 
 
 def _fetch_schema(file: DataFile) -> DataFile:
@@ -490,7 +535,7 @@ def _fetch_schema(file: DataFile) -> DataFile:
         return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()
 
 
-class _Schema:
+class Schema:
     """A cache key that is equal for files with the same columns."""
 
     def __init__(self, table: TableFile) -> None:
@@ -506,17 +551,33 @@ class _Schema:
         return hash(self._key)
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, _Schema) and self._key == other._key
+        return isinstance(other, Schema) and self._key == other._key
 
 
 @lru_cache(maxsize=8)
-def _select_corrections(schema: _Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
+def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
     return select_readable_corrections(schema.table, corrections)
 
 
+def plan_columns(
+    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
+) -> ColumnPlan:
+    with _PLAN_LOCK:
+        plans, key = _get_plan_cache(schema), (settings, feature_names, encoding)
+        if (plan := plans.get(key)) is None:
+            if len(plans) >= _MAX_PLAN_COUNT:
+                del plans[next(iter(plans))]
+            plan = plans[key] = _plan_columns(schema, *key)
+        return plan
+
+
 @lru_cache(maxsize=8)
+def _get_plan_cache(_schema: Schema) -> dict[object, ColumnPlan]:
+    return {}
+
+
 def _plan_columns(
-    schema: _Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
+    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
 ) -> ColumnPlan:
     """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
     table = schema.table

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from detnewton.data.cache import CachedSplit
-from detnewton.data.shared_loading import get_dense_encoding
+from detnewton.data.loading import get_dense_encoding
 from detnewton.formats.settings import CsvDialect
 
 _MAX_DELAY_RATIO = 4 / 3

@@ -78,8 +78,7 @@ def _sample_rows(slices: list[RowSlice], field_count: int, feature_count: int, s
     for index, part in enumerate(slices):
         block, selection = part.block, slice(positions[index], positions[index + 1])
         rows = sampled[selection] - bounds[index]
-        tile_indices, tile_rows = np.divmod(rows, block.tiles.shape[2])
-        features[selection] = block.shifts + block.units * block.tiles[tile_indices, :feature_count, tile_rows]
+        features[selection] = block.shifts + block.units * block.get_cells(rows)
         is_training[selection] = block.weights[rows] > 0
         for field, ids in enumerate(part.id_blocks):
             if ids.offsets is None:

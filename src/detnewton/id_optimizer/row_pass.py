@@ -20,7 +20,7 @@ from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics.ids.cholesky import pack_upper
 from detnewton.numerics.ids.dictionary import NULL_SLOT
-from detnewton.numerics.ids.evaluation import EvaluatedSlice, gather_panel
+from detnewton.numerics.ids.evaluation import EvaluatedSlice
 from detnewton.numerics.ids.products import add_id_margins, add_id_products
 from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum
 from detnewton.numerics.linear_solver import pack_symmetric
@@ -112,7 +112,7 @@ class RowPass:
             if (feature := regression.feature) == len(self._basis.scales):
                 return item.curvatures
             multipliers, addends = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-            column = (item.block.tiles[:, feature] * multipliers[feature] + addends[feature]).ravel()
+            column = item.block.get_column(feature) * multipliers[feature] + addends[feature]
             return np.asarray(column * item.curvatures)
 
         return SparseSum.from_array(*self._sum_by_id(regression.field, compute_factors))
@@ -147,7 +147,8 @@ class RowPass:
         block = item.block
         exact_centers = (self._basis.centers - block.shifts) / block.units
         centers = np.clip(exact_centers, -1e30, 1e30).astype(np.float32)
-        call_kernel("measure_extremes", block.tiles, centers, item.curvatures, deviations.view(np.int32))
+        tiles = block.tiles, block.positions
+        call_kernel("measure_extremes", *tiles, centers, item.curvatures, deviations.view(np.int32))
         rounding_errors = 2.0**-21 * (deviations + np.abs(centers)) + np.abs(exact_centers - centers)
         return np.asarray((deviations + rounding_errors) * block.units / self._basis.scales)
 
@@ -185,7 +186,7 @@ class RowPass:
         assert frame
         dense_norms = np.zeros(len(block.weights))
         basis_map = block.compute_basis_map(self._basis.centers, self._basis.scales)
-        call_kernel("add_squared_norms", block.tiles, *basis_map, dense_norms)
+        call_kernel("add_squared_norms", block.tiles, block.positions, *basis_map, dense_norms)
         rates = 1 + dense_norms[: block.row_count] / self._task.dense.dimension
         rates *= _MIN_SAMPLE_ROW_COUNT / 2 / frame.mean_curvature
         rates += _bound_squared_norms(item) * (_SAMPLES_PER_PENALTY / self._task.id_l2 / self._task.field_count)
@@ -199,7 +200,7 @@ class RowPass:
         basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
         for start in range(0, len(rows), _PANEL_ROW_COUNT):
             panel_rows = slice(start, start + _PANEL_ROW_COUNT)
-            yield start, gather_panel(item.block, rows[panel_rows], np.sqrt(curvatures[panel_rows]), *basis_map)
+            yield start, item.block.gather_panel(rows[panel_rows], np.sqrt(curvatures[panel_rows]), basis_map)
 
 
 def _bound_squared_norms(item: EvaluatedSlice) -> np.ndarray:

@@ -25,9 +25,10 @@ from detnewton.numerics.parquet import pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
-    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 3, 2, 3, 3)),
-    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
-    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 2)),
+    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 1, 3, 2, 3, 3)),
+    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
+    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
+    "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),

@@ -141,8 +141,9 @@ class HessianBuilder:
             is_kept = factors >= ordered[ordered.cumsum().searchsorted(_THINNED_CURVATURE_SHARE * ordered.sum())]
         limits = np.sqrt(moments.variances * (self._worker_row_count / _RARE_ROW_COUNT))
         columns = np.flatnonzero(np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits)
-        bounds = (moments.means - block.shifts + [-limits, limits]) / block.units
-        call_kernel("mark_extreme_rows", block.tiles, columns, bounds, is_kept)
+        bounds = np.empty((2, block.tiles.shape[1]))
+        bounds[:, block.positions] = (moments.means - block.shifts + [-limits, limits]) / block.units
+        call_kernel("mark_extreme_rows", block.tiles, block.positions[columns], bounds, is_kept)
         tile_count, _, tile_row_count = block.tiles.shape
         is_tile_sampled = np.diff(np.ceil(np.arange(tile_count + 1) * self._sampling_rate)) > 0
         others = (factors * ~is_kept).reshape(tile_count, tile_row_count)
@@ -165,7 +166,8 @@ class HessianBuilder:
         scratch = allocate_aligned((column_count, row_count), np.float32), np.zeros((1, row_count))
         lower, bounds = allocate_aligned((column_count, column_count), np.float64), np.empty(len(rows))
         basis_map = block.compute_basis_map(self._centers, self._scales)
-        call_kernel("accumulate_hessian", block.tiles, rows, factors, *basis_map, self._sketch, *scratch, lower, bounds)
+        selection = block.tiles, block.positions, rows, factors
+        call_kernel("accumulate_hessian", *selection, *basis_map, self._sketch, *scratch, lower, bounds)
         return lower[:dimension, :dimension], bounds
 
     def _sum_products_in_blas(
@@ -179,15 +181,8 @@ class HessianBuilder:
 
     def _gather_panels(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> Iterator[np.ndarray]:
         """Yield float64 matrices whose columns are `rows` in the basis, times `factors`."""
-        multipliers, addends = block.compute_basis_map(self._centers, self._scales)
+        basis_map = block.compute_basis_map(self._centers, self._scales)
         for start in range(0, len(rows), _BLAS_PANEL_ROW_COUNT):
             selection = rows[start : start + _BLAS_PANEL_ROW_COUNT], factors[start : start + _BLAS_PANEL_ROW_COUNT]
-            panel = np.empty((len(self._factor), len(selection[0])))
-            call_kernel("gather_rows", block.tiles, *selection, multipliers, addends, panel)
-            panel[-1] = selection[1]
-            if self._transform is not None and len(columns := block.error_columns):
-                errors = np.empty((len(columns), panel.shape[1]))
-                error_map = multipliers[columns], np.zeros(len(columns))
-                call_kernel("gather_rows", block.error_tiles, *selection, *error_map, errors)
-                panel[columns] += errors
+            panel = block.gather_panel(*selection, basis_map, has_errors=self._transform is not None)
             yield panel if self._transform is None else self._transform @ panel

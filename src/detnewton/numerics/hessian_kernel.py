@@ -14,6 +14,7 @@ _L2_COLUMN_COUNT = 96
 @compile_kernel()
 def accumulate_hessian(
     tiles: np.ndarray,
+    positions: np.ndarray,
     rows: np.ndarray,
     factors: np.ndarray,
     multipliers: np.ndarray,
@@ -35,7 +36,7 @@ def accumulate_hessian(
         start = index * capacity
         count = min(capacity, len(rows) - start)
         padded_count = (count + ROW_GROUP_SIZE - 1) // ROW_GROUP_SIZE * ROW_GROUP_SIZE
-        gather_rows(tiles, rows[start : start + count], factors[start:], multipliers, addends, panel)
+        gather_rows(tiles, positions, rows[start : start + count], factors[start:], multipliers, addends, panel)
         for i in range(count):
             panel[len(multipliers), i], squares[0, i] = factors[np.uint64(start + i)], 0.0
         for i in range(count, padded_count):

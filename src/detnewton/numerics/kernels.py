@@ -48,6 +48,7 @@ def compile_reproducible_kernel(function: Function) -> Function:
 def accumulate_gradients(
     tiles: np.ndarray,
     error_tiles: np.ndarray,
+    is_used: np.ndarray,
     labels: np.ndarray,
     weights: np.ndarray,
     offsets: np.ndarray,
@@ -62,6 +63,7 @@ def accumulate_gradients(
     `tiles`, then of `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
     (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
     (pair_count, 2, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
+    `is_used` says which groups of those columns the model has. The others are skipped.
     """
     tile_count, column_count, row_count = tiles.shape
     for t in range(tile_count):
@@ -70,20 +72,26 @@ def accumulate_gradients(
                 for i in range(row_count):
                     scratch[k, i] = offsets[np.uint64(t * row_count + i)] + point_pairs[p, k, -1]
             for part in range(2):
-                _add_margins(error_tiles[t] if part else tiles[t], part * column_count, point_pairs[p], scratch)
+                tile = error_tiles[t] if part else tiles[t]
+                _add_margins(tile, part * column_count, is_used, point_pairs[p], scratch)
             for k in range(2):
                 for i in range(row_count):
                     margins[p, k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
                 _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p, k])
             for part in range(2):
-                _add_column_products(error_tiles[t] if part else tiles[t], part * column_count, scratch, sums[p])
+                tile = error_tiles[t] if part else tiles[t]
+                _add_column_products(tile, part * column_count, is_used, scratch, sums[p])
 
 
 @compile_kernel()
-def _add_margins(tile: np.ndarray, first_column: int, points: np.ndarray, margins: np.ndarray) -> None:
+def _add_margins(
+    tile: np.ndarray, first_column: int, is_used: np.ndarray, points: np.ndarray, margins: np.ndarray
+) -> None:
     """Also prefetch the first three quarters of the next tile, at an even rate."""
     for group in range(len(tile) // COLUMN_GROUP_SIZE):
         j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
+            continue
         a0, a1, a2, a3 = points[0, k], points[0, k + 1], points[0, k + 2], points[0, k + 3]
         b0, b1, b2, b3 = points[1, k], points[1, k + 1], points[1, k + 2], points[1, k + 3]
         for row_group in range(tile.shape[1] // ROW_GROUP_SIZE):
@@ -97,10 +105,14 @@ def _add_margins(tile: np.ndarray, first_column: int, points: np.ndarray, margin
 
 
 @compile_kernel(reorders_sums=True)
-def _add_column_products(tile: np.ndarray, first_column: int, residuals: np.ndarray, sums: np.ndarray) -> None:
+def _add_column_products(
+    tile: np.ndarray, first_column: int, is_used: np.ndarray, residuals: np.ndarray, sums: np.ndarray
+) -> None:
     """Also prefetch the last quarter of the next tile."""
     for group in range(len(tile) // COLUMN_GROUP_SIZE):
         j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
+            continue
         _prefetch_cells(tile, (7 * tile.size + j * tile.shape[1]) // 4, tile.shape[1])
         a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = 0.0
         for i in range(tile.shape[1]):
@@ -164,13 +176,14 @@ def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
 @compile_kernel()
 def gather_rows(
     tiles: np.ndarray,
+    positions: np.ndarray,
     rows: np.ndarray,
     factors: np.ndarray,
     multipliers: np.ndarray,
     addends: np.ndarray,
     output: np.ndarray,
 ) -> None:
-    """Set `output[j, k] = factors[k] * (multipliers[j] * (column j of row rows[k]) + addends[j])`.
+    """Set `output[j, k] = factors[k] * (multipliers[j] * (column positions[j] of row rows[k]) + addends[j])`.
 
     `rows` is strictly increasing.
     """
@@ -182,8 +195,8 @@ def gather_rows(
         first = rows[start] - t * row_count
         is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
         for j in range(len(multipliers)):
-            column, multiplier, addend = tiles[t, j], multipliers[j], addends[j]
-            _prefetch_cells(tiles[t], (j + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
+            column, multiplier, addend = tiles[t, positions[j]], multipliers[j], addends[j]
+            _prefetch_cells(tiles[t], (positions[j] + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
             if is_contiguous:
                 for n in range(stop - start):
                     k = np.uint64(start + n)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -29,20 +30,31 @@ class InvalidValueError(ValueError):
     """A column has a cell that is not finite or exceeds `MAX_MAGNITUDE`."""
 
 
+class RowRoles(NamedTuple):
+    """What a model takes from each row beside its features."""
+
+    labels: np.ndarray
+    weights: np.ndarray
+    offsets: np.ndarray
+    is_held_out: np.ndarray
+
+
 @dataclass(frozen=True)
 class RowBlock:
-    """The raw value of a cell is `shifts[j] + units[j] * (tiles[t, j, i] + its rounding error, if that is stored)`.
+    """The raw value of a cell is `shifts[j] + units[j] * (tiles[t, positions[j], i] + any stored rounding error)`.
 
     Without the errors, exactly collinear columns would be only nearly so, and the optimizer would fit the difference.
-    Row arrays are padded to whole tiles.
+    Row arrays are padded to whole tiles. The tiles may also have the columns of other models.
     """
 
     first_row: int
     row_count: int
     tiles: np.ndarray
     error_tiles: np.ndarray
-    """Column `k` holds the rounding errors of column `error_columns[k]`."""
+    """At `error_positions[k]`, it holds the rounding errors of column `error_columns[k]`."""
     error_columns: np.ndarray
+    positions: np.ndarray
+    error_positions: np.ndarray
     shifts: np.ndarray
     units: np.ndarray
     labels: np.ndarray
@@ -59,6 +71,10 @@ class RowBlock:
         """Return the number of the file's rows that each of `rows` stands for."""
         rates = np.ones(len(rows)) if self.sampling_rates is None else self.sampling_rates[rows].astype(np.float64)
         return np.asarray(1 / np.where((rates > 0) & (rates < 1), rates, 1.0))
+
+    def sum_click_weights(self) -> float:
+        rows = np.flatnonzero(self.labels)
+        return float((self.weights[rows] * self.labels[rows]).sum())
 
     def sum_squared_weights(self) -> float:
         """A row with a click rate counts as a click and a non-click that share its weight."""
@@ -94,8 +110,10 @@ class RowBlock:
         return replace(
             self,
             row_count=len(rows),
-            tiles=np.ascontiguousarray(self.tiles[tile_indices, :, positions].T)[None],
-            error_tiles=np.ascontiguousarray(self.error_tiles[tile_indices, :, positions].T)[None],
+            tiles=self.tiles[tile_indices, :, positions].T.take(self.positions, 0)[None],
+            error_tiles=self.error_tiles[tile_indices, :, positions].T.take(self.error_positions, 0)[None],
+            positions=np.arange(len(self.positions)),
+            error_positions=np.arange(len(self.error_positions)),
             labels=self.labels[rows],
             weights=weights,
             offsets=self.offsets[rows],
@@ -103,11 +121,88 @@ class RowBlock:
             held_out_weights=self.held_out_weights[:0],
         )
 
+    def select_columns(self, columns: np.ndarray) -> "RowBlock":
+        """Return a view that has only the distinct `columns`, in their order."""
+        error_positions = self.expand_error_positions()[columns]
+        return replace(
+            self,
+            positions=self.positions[columns],
+            error_columns=np.flatnonzero(error_positions >= 0),
+            error_positions=error_positions[error_positions >= 0],
+            shifts=self.shifts[columns],
+            units=self.units[columns],
+        )
+
+    def replace_roles(self, roles: RowRoles) -> "RowBlock":
+        """Return a view with other labels, weights and offsets. It keeps those arrays that are equal."""
+        padded_count, held_out_rows = self.tiles.shape[0] * self.tiles.shape[2], np.flatnonzero(roles.is_held_out)
+        weights, offsets = (pad_rows(values, padded_count, np.float64) for values in (roles.weights, roles.offsets))
+        weights[held_out_rows] = 0
+        return replace(
+            self,
+            labels=pad_labels(roles.labels, padded_count),
+            weights=self.weights if np.array_equal(weights, self.weights) else weights,
+            offsets=self.offsets if np.array_equal(offsets, self.offsets) else offsets,
+            held_out_rows=held_out_rows,
+            held_out_weights=roles.weights[held_out_rows].astype(np.float64),
+        )
+
+    def expand_error_positions(self) -> np.ndarray:
+        """Return each column's position in `error_tiles`, or -1."""
+        positions = np.full(len(self.positions), -1)
+        positions[self.error_columns] = self.error_positions
+        return positions
+
+    def get_cells(self, rows: np.ndarray) -> np.ndarray:
+        """Return the stored cells of `rows`, by row and column."""
+        tile_indices, row_indices = np.divmod(rows, self.tiles.shape[2])
+        return np.asarray(self.tiles[tile_indices, :, row_indices].take(self.positions, 1))
+
+    def get_column(self, column: int) -> np.ndarray:
+        """Return the stored cells of the padded rows."""
+        return self.tiles[:, self.positions[column]].ravel()
+
+    def spread_coefficients(self, coefficients: np.ndarray, output: np.ndarray) -> None:
+        """Write the coefficient of each used column of `tiles`, and then of `error_tiles`, to the zeros `output`."""
+        output[self.positions] = stored = coefficients * self.units
+        output[self.tiles.shape[1] + self.error_positions] = stored[self.error_columns]
+
+    def collect_products(self, sums: np.ndarray) -> np.ndarray:
+        """Return each column's raw total of `sums`, which are laid out as by `spread_coefficients`."""
+        products = sums[self.positions]
+        products[self.error_columns] += sums[self.tiles.shape[1] + self.error_positions]
+        return np.asarray(products * self.units)
+
+    def gather_panel(
+        self, rows: np.ndarray, factors: np.ndarray, basis_map: tuple[np.ndarray, np.ndarray], has_errors: bool = True
+    ) -> np.ndarray:
+        """Return the increasing `rows` in a basis, with a final 1, times `factors`, as a float64 matrix's columns."""
+        panel = np.empty((len(self.positions) + 1, len(factors)))
+        call_kernel("gather_rows", self.tiles, self.positions, rows, factors, *basis_map, panel)
+        panel[-1] = factors
+        if has_errors and len(columns := self.error_columns):
+            errors, error_map = np.empty((len(columns), len(rows))), (basis_map[0][columns], np.zeros(len(columns)))
+            call_kernel("gather_rows", self.error_tiles, self.error_positions, rows, factors, *error_map, errors)
+            panel[columns] += errors
+        return panel
+
+    def compute_moments(self) -> ColumnMoments:
+        """Take a pass over the tiles."""
+        statistics = np.zeros((len(self.positions), len(Statistic)))
+        statistics[:, [Statistic.MINIMUM, Statistic.MAXIMUM]] = np.inf, -np.inf
+        tiles = self.tiles, self.positions, self.error_tiles, self.expand_error_positions()
+        no_errors = np.zeros(self.tiles.shape[2], np.float32)
+        call_kernel("summarize_columns", *tiles, no_errors, self.weights, self.weights * self.labels, statistics)
+        statistics *= self.units[:, None]
+        statistics[:, Statistic.SQUARE_TOTAL] *= self.units
+        statistics[:, [Statistic.SHIFT, Statistic.MINIMUM, Statistic.MAXIMUM]] += self.shifts[:, None]
+        return _convert_to_moments(self, statistics)
+
     def restore_column(self, column: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the raw values of the padded rows, and the resolution with which their rounding errors are stored."""
-        values = self.tiles[:, column].astype(np.float64).ravel()
+        values = self.get_column(column).astype(np.float64)
         resolutions = np.zeros_like(values)
-        for position in np.flatnonzero(self.error_columns == column):
+        for position in self.error_positions[self.error_columns == column]:
             errors = self.error_tiles[:, position].ravel()
             values += errors
             resolutions += np.spacing(np.abs(errors)) * (errors != 0)
@@ -125,33 +220,31 @@ class RowBlockBuilder:
         self,
         first_row: int,
         feature_count: int,
-        labels: np.ndarray,
-        weights: np.ndarray,
-        offsets: np.ndarray,
-        is_held_out: np.ndarray,
+        roles: RowRoles,
         memory: TileMemory,
+        tile_row_count: int = 0,
     ) -> None:
-        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count))
-        padded_count = tiles.shape[0] * tiles.shape[2]
-        held_out_rows = np.flatnonzero(is_held_out)
+        """`tile_row_count` is chosen for the L2 cache by default."""
+        labels, empty = roles.labels, np.zeros(0, np.int64)
+        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count, tile_row_count))
         self._block = RowBlock(
             first_row=first_row,
             row_count=len(labels),
             tiles=tiles,
             error_tiles=tiles[:, :0],
-            error_columns=np.zeros(0, np.int64),
+            error_columns=empty,
+            positions=np.arange(feature_count),
+            error_positions=empty,
             shifts=np.zeros(feature_count),
             units=np.ones(feature_count),
-            labels=pad_labels(labels, padded_count),
-            weights=pad_rows(weights, padded_count, np.float64),
-            offsets=pad_rows(offsets, padded_count, np.float64),
-            held_out_rows=held_out_rows,
-            held_out_weights=weights[held_out_rows].astype(np.float64),
-        )
-        self._block.weights[held_out_rows] = 0
+            labels=empty,
+            weights=empty,
+            offsets=empty,
+            held_out_rows=empty,
+            held_out_weights=empty,
+        ).replace_roles(roles)
         training_rows = np.flatnonzero(self._block.weights)
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
-        self._weight_sum = float(self._block.weights.sum())
         self._click_rows = np.flatnonzero(labels)
         weights = self._block.weights
         self._click_weights = weights[self._click_rows] * self._block.labels[self._click_rows]
@@ -203,8 +296,8 @@ class RowBlockBuilder:
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
         shifts, units = self._statistics.T[[Statistic.SHIFT, Statistic.UNIT]]
-        error_columns = np.array(columns, np.int64)
-        return replace(self._block, error_tiles=error_tiles, error_columns=error_columns, shifts=shifts, units=units)
+        block = replace(self._block, error_columns=np.array(columns, np.int64), error_positions=np.arange(len(columns)))
+        return replace(block, error_tiles=error_tiles, shifts=shifts, units=units)
 
     def get_column_hashes(self) -> np.ndarray:
         """Return `hash_values` of each stored column."""
@@ -212,21 +305,24 @@ class RowBlockBuilder:
 
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
-        block = self._block
-        click_weight_sum = float(self._click_weights.sum())
-        selected = [Statistic.SHIFT, Statistic.TOTAL, Statistic.SQUARE_TOTAL, Statistic.CLICK_TOTAL]
-        shifts, totals, square_totals, click_totals = self._statistics.T[selected]
-        divisor = self._weight_sum or 1.0
-        return ColumnMoments(
-            weight_sum=self._weight_sum,
-            click_weight_sum=click_weight_sum,
-            offset_mean=float((block.weights * block.offsets).sum()) / divisor,
-            means=shifts + totals / divisor,
-            variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
-            click_means=shifts + click_totals / (click_weight_sum or 1.0),
-            minima=self._statistics[:, Statistic.MINIMUM],
-            maxima=self._statistics[:, Statistic.MAXIMUM],
-        )
+        return _convert_to_moments(self._block, self._statistics)
+
+
+def _convert_to_moments(block: RowBlock, statistics: np.ndarray) -> ColumnMoments:
+    weight_sum, click_weight_sum = float(block.weights.sum()), block.sum_click_weights()
+    selected = [Statistic.SHIFT, Statistic.TOTAL, Statistic.SQUARE_TOTAL, Statistic.CLICK_TOTAL]
+    shifts, totals, square_totals, click_totals = statistics.T[selected]
+    divisor = weight_sum or 1.0
+    return ColumnMoments(
+        weight_sum=weight_sum,
+        click_weight_sum=click_weight_sum,
+        offset_mean=float((block.weights * block.offsets).sum()) / divisor,
+        means=shifts + totals / divisor,
+        variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
+        click_means=shifts + click_totals / (click_weight_sum or 1.0),
+        minima=statistics[:, Statistic.MINIMUM],
+        maxima=statistics[:, Statistic.MAXIMUM],
+    )
 
 
 def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
@@ -239,10 +335,10 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
     return np.uint64(((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits).sum())
 
 
-def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
-    """Return the shape of tiles of which two fit the L2 cache."""
+def _choose_tile_shape(row_count: int, feature_count: int, tile_row_count: int) -> tuple[int, int, int]:
+    """Return the shape of tiles of which two fit the L2 cache, unless `tile_row_count` is positive."""
     column_count = round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
-    tile_row_count = min(
+    tile_row_count = tile_row_count or min(
         round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
         round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,

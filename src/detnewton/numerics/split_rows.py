@@ -4,7 +4,9 @@ A point is the raw coefficients, then the intercept. A split is cut into slices 
 data. Threads process whole slices and the results are added in order, so they do not depend on the thread count.
 """
 
+import copy
 import math
+from dataclasses import replace
 from functools import cache, cached_property
 from typing import NamedTuple
 
@@ -12,9 +14,11 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.moments import combine_moments
+from detnewton.numerics.layout import COLUMN_GROUP_SIZE
+from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
-from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, RowRoles, allocate_aligned
+from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.tile_memory import TileMemory, round_to_pages
 
@@ -83,9 +87,11 @@ class SplitRows:
     absent_column: int | None = None
     """The first feature that the loader has set to 0 because a file lacks it."""
 
-    def __init__(self, builders: list[RowBlockBuilder], feature_count: int) -> None:
-        blocks = [builder.finish_block() for builder in builders]
-        self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
+    _moments: ColumnMoments | None = None
+
+    def __init__(self, blocks: list[RowBlock], feature_count: int, stored: StoredColumns | None = None) -> None:
+        """With `stored`, there is one block, which is a view of its tiles."""
+        self.stored, self._blocks, self._feature_count = stored, blocks, feature_count
         self.row_count = self.selected_row_count = sum(block.row_count for block in blocks)
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
@@ -93,8 +99,49 @@ class SplitRows:
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
         self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
-        row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
+        shared = (stored.block.weights, stored.block.offsets) if stored and stored.block is not blocks[0] else ()
+        arrays = (array for block in blocks for array in (block.labels, block.weights, block.offsets))
+        row_bytes = sum(array.nbytes for array in arrays if id(array) not in map(id, shared))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
+
+    @property
+    def moments(self) -> ColumnMoments:
+        if self._moments is None:
+            self._moments = combine_moments([block.compute_moments() for block in self._blocks], self._feature_count)
+        return self._moments
+
+    @property
+    def has_moments(self) -> bool:
+        return self._moments is not None
+
+    def set_moments(self, builder: RowBlockBuilder) -> None:
+        """Take those that `builder` has found while it stored the only block."""
+        self._moments = combine_moments([builder.compute_moments()], self._feature_count)
+
+    @property
+    def own_byte_count(self) -> int:
+        """The part of `byte_count` that other models' rows cannot share."""
+        return self.byte_count - (self.stored.byte_count if self.stored else 0)
+
+    def clone_rows(self) -> "SplitRows":
+        """Return the same rows with caches of their own."""
+        clone = copy.copy(self)
+        clone.slices = list(map(copy.copy, self.slices))
+        return clone
+
+    def adopt_wider_columns(self, stored: StoredColumns) -> None:
+        """Move to the tiles of `stored` if they extend its own. Threads that evaluate it get equal cells from both."""
+
+        def move_block(block: RowBlock) -> RowBlock:
+            start = (block.first_row - stored.block.first_row) // block.tiles.shape[2]
+            tiles = slice(start, start + len(block.tiles))
+            return replace(block, tiles=stored.block.tiles[tiles], error_tiles=stored.block.error_tiles[tiles])
+
+        if self.stored and stored.narrower and stored.narrower() is self.stored:
+            self.byte_count, self.stored = self.own_byte_count + stored.byte_count, stored
+            self._blocks = list(map(move_block, self._blocks))
+            for part in self.slices:
+                part.block = move_block(part.block)
 
     @property
     def stored_row_count(self) -> int:
@@ -131,24 +178,23 @@ class SplitRows:
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
     _, column_count, tile_row_count = block.tiles.shape
-    features, errors = slice(len(block.units)), slice(column_count, column_count + len(block.error_columns))
     shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
     shifts = np.append(block.shifts, 1.0)[shifted_columns]
     pairs = np.zeros((math.ceil(len(points) / 2), 2, column_count + block.error_tiles.shape[1] + 1))
     for stored, point in zip(pairs.reshape(-1, pairs.shape[2]), points, strict=False):
-        stored[features] = point[:-1] * block.units
-        stored[errors] = stored[block.error_columns]
+        block.spread_coefficients(point[:-1], stored)
         # The intercept may cancel a large shift, and the model must be evaluated as it is written.
         stored[-1] = compute_exact_dot(point[shifted_columns], shifts)
     pair_sums = np.zeros((len(pairs), 2, pairs.shape[2] + 1))
     margins = np.empty((len(pairs), 2, len(block.weights)), np.float32)
     scratch = allocate_aligned((2, tile_row_count), np.float64)
-    rows = block.tiles, block.error_tiles, block.labels, block.weights, block.offsets
+    is_used = np.zeros(pairs.shape[2] // COLUMN_GROUP_SIZE, bool)
+    is_used[np.append(block.positions, column_count + block.error_positions) // COLUMN_GROUP_SIZE] = True
+    rows = block.tiles, block.error_tiles, is_used, block.labels, block.weights, block.offsets
     call_kernel("accumulate_gradients", *rows, pairs, scratch, pair_sums, margins)
     sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
-    sums[:, block.error_columns] += sums[:, errors]
     return [
-        SliceSums(row[-1], row[-2], row[features] * block.units, row_margins.copy())
+        SliceSums(row[-1], row[-2], block.collect_products(row), row_margins.copy())
         for row, row_margins in zip(sums, margins.reshape(-1, margins.shape[2]), strict=False)
     ]
 
@@ -164,15 +210,13 @@ def build_split_rows(
     row_count, feature_count = features.shape
     if row_count == 0:
         return SplitRows([], feature_count)
-    builder = RowBlockBuilder(
-        first_row=0,
-        feature_count=feature_count,
+    roles = RowRoles(
         labels=labels,
         weights=np.ones(row_count) if weights is None else weights,
         offsets=np.zeros(row_count) if offsets is None else offsets,
         is_held_out=np.zeros(row_count, bool) if is_held_out is None else is_held_out,
-        memory=TileMemory(),
     )
+    builder = RowBlockBuilder(0, feature_count, roles, TileMemory())
     dtype = np.float32 if features.dtype == np.float32 else np.float64
     for start in range(0, feature_count, _COPIED_COLUMN_COUNT):
         source = features[:, start : start + _COPIED_COLUMN_COUNT]
@@ -180,7 +224,9 @@ def build_split_rows(
         for row in range(0, row_count, _COPIED_ROW_COUNT):
             columns[row : row + _COPIED_ROW_COUNT] = source[row : row + _COPIED_ROW_COUNT]
         builder.store_columns(range(start, start + source.shape[1]), list(columns.T))
-    return SplitRows([builder], feature_count)
+    rows = SplitRows([builder.finish_block()], feature_count)
+    rows.set_moments(builder)
+    return rows
 
 
 def warm_up_kernels() -> None:

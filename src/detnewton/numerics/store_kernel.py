@@ -155,6 +155,46 @@ def _summarize_weighted_values(values: np.ndarray, shift: float, weights: np.nda
 
 
 @compile_kernel()
+def summarize_columns(
+    tiles: np.ndarray,
+    positions: np.ndarray,
+    error_tiles: np.ndarray,
+    error_positions: np.ndarray,
+    no_errors: np.ndarray,
+    weights: np.ndarray,
+    click_weights: np.ndarray,
+    statistics: np.ndarray,
+) -> None:
+    """Add the totals and extremes of stored cells to `statistics`. The zeros `no_errors` stand for a position of -1."""
+    for t in range(len(tiles)):
+        start = t * tiles.shape[2]
+        for j in range(len(positions)):
+            errors = error_tiles[t, error_positions[j]] if error_positions[j] >= 0 else no_errors
+            _summarize_cells(tiles[t, positions[j]], errors, weights[start:], click_weights[start:], statistics[j])
+
+
+@compile_kernel(reorders_sums=True)
+def _summarize_cells(
+    cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, click_weights: np.ndarray, statistics: np.ndarray
+) -> None:
+    total = square_total = click_total = 0.0
+    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
+    minimum, maximum = highest, lowest
+    for i in range(len(cells)):
+        value = _subtract_shift(np.float64(cells[i]), -np.float64(errors[i]))
+        total += weights[i] * value
+        square_total += weights[i] * value * value
+        click_total += click_weights[i] * value
+        minimum = min(minimum, _encode_order(value) if weights[i] > 0 else highest)
+        maximum = max(maximum, _encode_order(value) if weights[i] > 0 else lowest)
+    statistics[Statistic.TOTAL.value] += total
+    statistics[Statistic.SQUARE_TOTAL.value] += square_total
+    statistics[Statistic.CLICK_TOTAL.value] += click_total
+    statistics[Statistic.MINIMUM.value] = min(statistics[Statistic.MINIMUM.value], _decode_order(minimum))
+    statistics[Statistic.MAXIMUM.value] = max(statistics[Statistic.MAXIMUM.value], _decode_order(maximum))
+
+
+@compile_kernel()
 def _write_tiles(
     values: np.ndarray, shift: float, multiplier: float, buffer: np.ndarray, tiles: np.ndarray, column: int
 ) -> None:

@@ -50,10 +50,12 @@ class Whitening(NamedTuple):
         widths = [np.flatnonzero(matrix[panel].any(axis=0)).max(initial=-1) + 1 for panel in panels]
         step = min(_GROUP_CELL_COUNT // (column_count * tile_row_count) + 1, tile_count)
         buffer: np.ndarray = np.empty((step, len(matrix), tile_row_count), dtype)
+        is_prefix = np.array_equal(block.positions, np.arange(len(block.positions)))
         for group in (slice(start, start + step) for start in range(0, tile_count, step)):
-            tiles: np.ndarray = block.tiles[group].astype(dtype, copy=False)
+            tiles: np.ndarray = block.tiles[group] if is_prefix else block.tiles[group].take(block.positions, 1)
+            tiles = tiles.astype(dtype, copy=False)
             if self.is_precise:
-                tiles[:, block.error_columns] += block.error_tiles[group, : len(block.error_columns)]
+                tiles[:, block.error_columns] += block.error_tiles[group].take(block.error_positions, 1)
             whitened = buffer[: len(tiles)]
             for panel, width in zip(panels, widths, strict=True):
                 np.matmul(matrix[panel, :width], tiles[:, :width], out=whitened[:, panel])

@@ -32,8 +32,7 @@ def sample_repeated_values(rows: SplitRows, sample_count: int) -> list[ColumnMod
         indices = np.random.default_rng(block.first_row).choice(block.row_count, count, replace=False)
         if not len(indices := indices[block.weights[indices] > 0]):
             continue
-        tile_indices, positions = np.divmod(indices, block.tiles.shape[2])
-        cells = np.ascontiguousarray(block.tiles[tile_indices, : len(block.shifts), positions].T)
+        cells = np.ascontiguousarray(block.get_cells(indices).T)
         cells.sort()
         is_repeated = cells[:, 1:] == cells[:, :-1]
         columns, edges = np.nonzero(np.diff(is_repeated, prepend=False, append=False))

@@ -309,13 +309,13 @@ def _sum_magnitudes(rows: SplitRows) -> np.ndarray:
     stride = math.ceil(rows.row_count / np.clip(_SAMPLED_CELL_COUNT // max(feature_count, 1), 64, 2048))
     blocks, sums = [part.block for part in rows.slices], np.zeros((3, feature_count))
     for block in blocks:
-        tile_indices, row_indices = np.divmod(stride * np.flatnonzero(block.weights[::stride]), block.tiles.shape[2])
-        sums += _sum_logarithms(block.tiles[tile_indices, :feature_count, row_indices], block.shifts, block.units)
+        cells = block.get_cells(stride * np.flatnonzero(block.weights[::stride]))
+        sums += _sum_logarithms(cells, block.shifts, block.units)
     is_sparse = (sums[0] < _MIN_NONZERO_CELL_COUNT) & (rows.moments.minima < rows.moments.maxima) & (stride > 1)
-    for column in np.flatnonzero(is_sparse):
+    for column in np.flatnonzero(is_sparse).tolist():
         sums[:, column] = 0
         for block in blocks:
-            cells = block.tiles[:, column].ravel()
+            cells = block.get_column(column)
             cells = cells[(block.weights > 0) & ((cells != 0) | (block.shifts[column] != 0))]
             sums[:, column] += _sum_logarithms(cells, block.shifts[column], block.units[column])
             if sums[0, column] >= _MIN_NONZERO_CELL_COUNT:

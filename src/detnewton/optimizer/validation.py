@@ -55,8 +55,7 @@ def _restore_margins(block: RowBlock, rows: np.ndarray, clipped_margins: np.ndar
     """Return the margins of `rows`, with those that the gradient pass has clipped computed again."""
     margins: np.ndarray = clipped_margins[rows].astype(np.float64)
     if len(indices := np.flatnonzero(np.abs(margins) >= MAX_MARGIN)):
-        tile_indices, row_indices = np.divmod(rows[indices], block.tiles.shape[2])
-        cells = block.tiles[tile_indices, : len(block.units), row_indices]
+        cells = block.get_cells(rows[indices])
         intercept = point[-1] + point[:-1] @ block.shifts
         margins[indices] = cells @ (point[:-1] * block.units) + intercept + block.offsets[rows[indices]]
     return margins

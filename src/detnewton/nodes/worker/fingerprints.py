@@ -45,7 +45,7 @@ def poll_reports(
             else:
                 del files[path]
     requests = [*shard_requests.values(), *(request for items in file_requests.values() for request in items)]
-    results = dict(zip(requests, cache.poll_results(requests, loading_files), strict=True))
+    results = dict(zip(requests, cache.poll_results(requests, loading_files, assignment.slot), strict=True))
 
     shards: dict[str, dict[str, ShardFingerprints]] = defaultdict(dict)
     for (snapshot, shard), files in groups.items():

@@ -204,7 +204,7 @@ class SplitHost:
             progress = self._profiler.get_progress()
         else:
             progress = {}
-            for index, state in self._pipeline.get_states().items():
+            for index, state in self._pipeline.get_states(self._slot).items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
                 progress[index] = SplitProgress(
                     state.completed_share, state.summary, failure, state.is_resident, state.needs_memory

@@ -75,6 +75,7 @@ class WorkerSlot:
         self._has_changed.set()
         if assignment is None:
             self._pipeline.close_slot(self._name)
+            self._resources.fingerprints.close_slot(self._name)
             return False
         if session is not None and assignment == session.assignment:
             session.handle_new_path(time.monotonic())

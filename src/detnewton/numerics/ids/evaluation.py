@@ -6,7 +6,6 @@ import numpy as np
 
 from detnewton.numerics.ids.products import add_id_margins
 from detnewton.numerics.native import call_kernel
-from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SliceSums
 from detnewton.numerics.summation import compute_exact_dot
 
@@ -21,35 +20,16 @@ class EvaluatedSlice(RowSlice):
         self.residuals, self.curvatures = block.offsets.copy(), np.empty(len(block.offsets))
         """Both are weighted by sample weight."""
         add_id_margins(part.id_blocks, slot_coefficients, self.residuals)
-        column_count = block.tiles.shape[1]
-        features, errors = slice(len(block.units)), slice(column_count, column_count + len(block.error_columns))
-        stored = np.zeros(column_count + block.error_tiles.shape[1] + 1)
-        stored[features] = point[:-1] * block.units
-        stored[errors] = stored[block.error_columns]
+        stored = np.zeros(block.tiles.shape[1] + block.error_tiles.shape[1] + 1)
+        block.spread_coefficients(point[:-1], stored)
         stored[-1] = compute_exact_dot(point, np.append(block.shifts, 1.0))
         sums, margins = np.zeros(len(stored) + 1), np.empty(len(block.offsets), np.float32)
         rows = block.tiles, block.error_tiles, block.labels, block.weights
         call_kernel("evaluate_rows", *rows, stored, self.residuals, self.curvatures, margins, sums)
-        sums[block.error_columns] += sums[errors]
-        self.sums = SliceSums(sums[-1], sums[-2], sums[features] * block.units, margins)
+        self.sums = SliceSums(sums[-1], sums[-2], block.collect_products(sums), margins)
         self.current: tuple[np.ndarray | None, SliceSums] = None, self.sums
         """The dense point of the model in service, and that model's sums."""
 
     def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         """The two models' dense points may be equal, so that of the model in service is recognized by identity."""
         return [self.current[1] if point is self.current[0] else self.sums for point in points]
-
-
-def gather_panel(
-    block: RowBlock, rows: np.ndarray, factors: np.ndarray, multipliers: np.ndarray, addends: np.ndarray
-) -> np.ndarray:
-    """Return the increasing `rows` in a basis, with a final 1, times `factors`, as the columns of a float64 matrix."""
-    panel = np.empty((len(multipliers) + 1, len(factors)))
-    call_kernel("gather_rows", block.tiles, rows, factors, multipliers, addends, panel)
-    panel[-1] = factors
-    if len(columns := block.error_columns):
-        errors = np.empty((len(columns), len(rows)))
-        error_map = multipliers[columns], np.zeros(len(columns))
-        call_kernel("gather_rows", block.error_tiles, rows, factors, *error_map, errors)
-        panel[columns] += errors
-    return panel

@@ -83,22 +83,28 @@ def _evaluate_losses(
 
 
 @compile_kernel()
-def add_squared_norms(tiles: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray) -> None:
+def add_squared_norms(
+    tiles: np.ndarray, positions: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray
+) -> None:
     """Add the square of each `multipliers[j] * cell + addends[j]` to its row's entry."""
     for t in range(len(tiles)):
         for j in range(len(multipliers)):
-            cells, sums, multiplier, addend = tiles[t, j], norms[t * tiles.shape[2] :], multipliers[j], addends[j]
+            cells = tiles[t, positions[j]]
+            sums, multiplier, addend = norms[t * tiles.shape[2] :], multipliers[j], addends[j]
             for i in range(len(cells)):
                 value = multiplier * cells[i] + addend
                 sums[i] += value * value
 
 
 @compile_kernel()
-def measure_extremes(tiles: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray) -> None:
+def measure_extremes(
+    tiles: np.ndarray, positions: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray
+) -> None:
     """Set `extremes` to the bits of each column's largest float32 deviation in a row of positive curvature."""
     for t in range(len(tiles)):
         for j in range(len(centers)):
-            cells, weights, center, largest = tiles[t, j], curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
+            cells = tiles[t, positions[j]]
+            weights, center, largest = curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
             for i in range(len(cells)):
                 bits = np.float32(abs(cells[i] - center)).view(np.int32)
                 largest = max(largest, bits if weights[i] > 0 else np.int32(0))

@@ -13,8 +13,8 @@ INTERLEAVED_SUM_COUNT = 4
 ID_KERNELS = {
     "row_kernels": {
         "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
-        "add_squared_norms": "f3 d1 d1 d1",
-        "measure_extremes": "f3 f1 d1 i1",
+        "add_squared_norms": "f3 l1 d1 d1 d1",
+        "measure_extremes": "f3 l1 f1 d1 i1",
         "add_id_margins": "l2",
         "add_id_products": "l2 ?0 d1",
         "count_votes": "I1 I1 i1 d1 i1 d1",

@@ -58,7 +58,7 @@ class SummarizedRows(SplitRows):
 
     def __init__(self, rows: SplitRows, anchor: Anchor, share: float, generator: np.random.Generator) -> None:
         """The samples together keep about `share` of `rows`."""
-        vars(self).update(vars(rows))
+        vars(self).update(vars(rows), _moments=rows.moments, stored=None, _blocks=[])
         self.anchor, self.share, self.serial_number = anchor, share, next(_serial_numbers)
         self._row_byte_count = rows.byte_count
         self.column_sample = sample_columns(rows)
