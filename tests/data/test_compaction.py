@@ -63,7 +63,7 @@ def test_summaries_are_thinned_for_more_splits_and_nothing_is_read_twice(pipelin
 
     row_count, summary_count, read_byte_count = scan_splits(pipeline, sources)
     assert (row_count, read_byte_count) == (sum(ROW_COUNTS), 0) and summary_count > 30
-    assert all(pipeline.is_cached(source, COLUMNS.settings) for source in sources.values())
+    assert all(pipeline.is_cached(source) for source in sources.values())
 
 
 @pytest.mark.parametrize("policy", [MemoryPolicy.STREAM, MemoryPolicy.RESUMMARIZE])
@@ -88,7 +88,7 @@ def test_summary_that_is_finished_during_an_exact_scan_is_discarded(sources, mon
     pipeline.set_policy(MemoryPolicy.STREAM)
     chunks = pipeline.read_scan(pipeline.start_scan(sources))
     may_finish.set()
-    wait_until(lambda: pipeline.list_stale_splits(np.zeros(9), 0))
+    wait_until(lambda: pipeline.list_stale_splits({"": (np.zeros(9), 0)}))
     assert sum(rows.stored_row_count for _, _, rows in chunks) == sum(ROW_COUNTS)
 
 
@@ -110,7 +110,7 @@ def test_held_rows_are_not_evicted_while_the_leader_decides(sources):
 
 
 def test_preload_and_undecided_scan_keep_the_summaries_of_older_snapshots(pipeline, sources):
-    summarized = pipeline.list_stale_splits(np.zeros(9), 0)
+    summarized = [item[""] for item in pipeline.list_stale_splits({"": (np.zeros(9), 0)})]
     pipeline.set_policy(MemoryPolicy.STREAM)
     preloaded = {-index: sources[index]._replace(snapshot="next") for index in range(20, 40)}
     pipeline.allocate_splits(preloaded, COLUMNS, ["next", "hour"])
@@ -126,18 +126,18 @@ def test_preload_and_undecided_scan_keep_the_summaries_of_older_snapshots(pipeli
 
 def test_refresh_moves_the_anchors_of_the_next_window_unless_it_is_stopped(pipeline):
     point = set_anchor(pipeline, -0.5)
-    stale_splits, stopped = pipeline.list_stale_splits(point, 0), SummaryRefresh(pipeline, point, window=2)
+    stale_splits, stopped = pipeline.list_stale_splits({"": (point, 0)}), SummaryRefresh(pipeline, {"": (point, 2)})
     stopped.stop_refresh()
     stopped.refresh_splits()
-    SummaryRefresh(pipeline, point, window=1).refresh_splits()
-    assert pipeline.list_stale_splits(point, 0) == stale_splits != []
+    SummaryRefresh(pipeline, {"": (point, 1)}).refresh_splits()
+    assert pipeline.list_stale_splits({"": (point, 0)}) == stale_splits != []
 
-    SummaryRefresh(pipeline, point, window=2).refresh_splits()
-    assert pipeline.list_stale_splits(point, 0) == [] and scan_splits(pipeline, range(20))[2] == 0
+    SummaryRefresh(pipeline, {"": (point, 2)}).refresh_splits()
+    assert pipeline.list_stale_splits({"": (point, 0)}) == [] and scan_splits(pipeline, range(20))[2] == 0
 
 
 def test_storage_outage_costs_a_refresh_one_split(pipeline, tmp_path):
     for path in tmp_path.glob("*.parquet"):
         path.unlink()
-    SummaryRefresh(pipeline, set_anchor(pipeline, -0.5), window=2).refresh_splits()
+    SummaryRefresh(pipeline, {"": (set_anchor(pipeline, -0.5), 2)}).refresh_splits()
     assert sum(state.is_resident for state in pipeline.get_states().values()) == 19

@@ -89,7 +89,7 @@ def test_scan_grows_with_the_allocation_and_omits_a_failed_split(tmp_path):
 
     (tmp_path / "moved").rename(tmp_path / "part-001.parquet")
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
-    assert pipeline.get_states()[1].failure and not pipeline.is_cached(sources[1], COLUMNS.settings)
+    assert pipeline.get_states()[1].failure and not pipeline.is_cached(sources[1])
     pipeline.allocate_splits({}, COLUMNS, ["hour"])
     sources[1] = sources[1]._replace(files=(find_files(str(tmp_path))[1],))  # A rename alters the change time.
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
@@ -104,7 +104,7 @@ def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
     assert next(chunks)[0] == 0
     pipeline.allocate_splits({0: sources[0]._replace(is_backup=True), 2: sources[2]}, COLUMNS, ["hour"])
     assert next(chunks)[0] == 2
-    assert pipeline.is_cached(sources[1], COLUMNS.settings)
+    assert pipeline.is_cached(sources[1])
 
     verification = SplitVerification(
         FingerprintCache(), DataLocation(str(tmp_path)), "label", sources[0], copy_digest=1
@@ -186,7 +186,7 @@ def test_backup_reclaims_the_reserve_from_cached_splits_that_became_primaries(tm
     for index, source in sources.items():
         pipeline.allocate_splits({index: source}, COLUMNS, ["hour"])
         count_scanned_rows(pipeline, pipeline.start_scan([index]))
-    cached = {index: source for index, source in sources.items() if pipeline.is_cached(source, COLUMNS.settings)}
+    cached = {index: source for index, source in sources.items() if pipeline.is_cached(source)}
     pipeline.allocate_splits(cached | {100: backup}, COLUMNS, ["hour"])
 
     assert count_scanned_rows(pipeline, pipeline.start_scan([100])) == {100: 20_000}

@@ -69,10 +69,10 @@ class ScriptedLeader:
         self.assignment = Assignment(snapshots=list(snapshots), number=number, **defaults | fields)
         self.messages.clear()
         self.tasks, self.request = [], None
-        self.worker.handle_assignment(self.assignment, "")
+        self.worker.handle_assignment(self.assignment, self.assignment.slot)
         inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
         holdings = [self._holdings[item] if isinstance(item, str) else item for item in inventory.holdings]
-        self._holdings = {holding.digest: holding for holding in holdings}
+        self._holdings |= {holding.digest: holding for holding in holdings}
         self.inventory = replace(inventory, holdings=holdings)
         self.feature_names = sorted(self.inventory.feature_names or ())
         return self.inventory
@@ -94,7 +94,14 @@ class ScriptedLeader:
             self.tasks.append(Task(index, attempts.get(index, number), role, age, key, split, fingerprint_digest))
         digest = self.request.tag.request_digest if self.request else ""
         self.worker.handle_allocation(
-            Allocation(worker="worker", number=number, layout_id="layout", request_digest=digest, tasks=self.tasks)
+            Allocation(
+                worker="worker",
+                number=number,
+                layout_id="layout",
+                request_digest=digest,
+                tasks=self.tasks,
+                slot=self.assignment.slot,
+            )
         )
 
     def send_request(self, task=None):
@@ -109,7 +116,7 @@ class ScriptedLeader:
             layout_id="layout",
             columns=encode_value(Columns(tuple(self.feature_names))),
         )
-        self.worker.handle_request(self.request, None, "")
+        self.worker.handle_request(self.request, None, self.assignment.slot)
 
     def get_answers(self):
         return [message for message in self.get_messages(Submission) if message.tag == self.request.tag]

@@ -64,12 +64,12 @@ async def test_older_snapshot_may_have_other_columns_but_the_newest_may_not(star
     assert (await wait_until_async(lambda: leader.collect_failures()))[0].is_input_error
 
 
-async def test_file_is_read_again_only_if_it_or_the_settings_change(start_worker, tmp_path, reads):
+async def test_features_of_a_file_are_read_again_only_if_it_changes(start_worker, tmp_path, reads):
     path, leader = write_plain_file(tmp_path / "hour" / "part.parquet", 0), start_worker()
     os.utime(path, (0, 0))
     for settings in (DataSettings(), DataSettings(features=("x",))) * 2:
         await run_retrain(leader, ["hour"], [path], data_settings=settings)
-    assert reads.counts["hour/part"] == 2
+    assert reads.counts["hour/part"] == 1
 
     write_plain_file(path, 1)
 
@@ -161,15 +161,15 @@ async def test_idle_worker_faults_in_spare_pages_within_its_limit(
 async def test_retrain_of_another_model_leaves_a_window_cached(start_worker, tmp_path, reads):
     paths = [write_plain_file(tmp_path / f"hour-{hour}" / "part.parquet", hour) for hour in (1, 0)]
     leader, other_settings = start_worker(), DataSettings(features=("x",))
-    await run_retrain(leader, ["hour-1", "hour-0"], paths, model="default")
+    await run_retrain(leader, ["hour-1", "hour-0"], paths, slot="default")
     keys = sorted(task.key for task in leader.tasks)
-    await run_retrain(leader, ["hour-1"], paths[:1], model="other", data_settings=other_settings)
+    await run_retrain(leader, ["hour-1"], paths[:1], slot="other", data_settings=other_settings)
 
-    await leader.assign_window("hour-1", "hour-0", model="default")
+    await leader.assign_window("hour-1", "hour-0", slot="default")
     assert sorted(leader.inventory.cached_keys) == keys
 
-    await run_retrain(leader, ["hour-1", "hour-0"], paths, model="default")
-    assert reads.counts == {"hour-1/part": 2, "hour-0/part": 1}
+    await run_retrain(leader, ["hour-1", "hour-0"], paths, slot="default")
+    assert reads.counts == {"hour-1/part": 1, "hour-0/part": 1}
 
 
 async def test_file_with_a_batch_above_the_limit_is_refused(start_worker, tmp_path):

@@ -161,7 +161,8 @@ class SplitCache:
         self._splits: dict[CachedSplit, None] = {}
         """From the least to the most recently allocated."""
         self._siblings: dict[RowKey, list[CachedSplit]] = {}
-        self._allocated: Collection[CachedSplit] = ()
+        self._allocated: set[CachedSplit] = set()
+        """Those that belong to a slot: at the last `set_allocated`, or by a later `get_split`."""
         self._counted_columns = weakref.WeakSet[StoredColumns]()
         self._windows: dict[str, tuple[DataSettings, Collection[str]]] = {}
         """The latest of each slot."""
@@ -190,6 +191,7 @@ class SplitCache:
             cached.siblings, self._splits[cached] = self._siblings.setdefault(key.rows, []), None
             cached.siblings.append(cached)
         cached.snapshot, cached.slot = source.snapshot, slot
+        self._allocated.add(cached)
         cached.allows_other_columns |= source.age > 0
         return cached
 
@@ -211,11 +213,11 @@ class SplitCache:
 
     def release_splits(self, splits: Iterable[CachedSplit]) -> None:
         """Let `get_split` give them to another slot before the next `set_allocated`."""
-        self._allocated = set(self._allocated).difference(splits)
+        self._allocated.difference_update(splits)
 
     def set_allocated(self, splits: Iterable[CachedSplit], snapshots: Collection[str]) -> None:
         """Protect `splits`, given from the oldest snapshot to the newest. `snapshots` are the current windows."""
-        self._allocated = allocated = dict.fromkeys(filter(self._splits.__contains__, splits))
+        self._allocated = set(allocated := dict.fromkeys(filter(self._splits.__contains__, splits)))
         for cached in [cached for cached in self._splits if not (cached.chunks or cached in allocated)]:
             self.forget_split(cached)
         others = dict.fromkeys(cached for cached in self._splits if cached not in allocated)

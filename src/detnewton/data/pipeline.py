@@ -56,7 +56,7 @@ from detnewton.data.scans import (
     SlotAllocation,
     SplitState,
 )
-from detnewton.data.shared_loading import SharedReader
+from detnewton.data.shared_loading import ColumnsEvictedError, SharedReader
 from detnewton.data.sharing import choose_members, find_loaded_sibling
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.errors import InputError
@@ -624,7 +624,7 @@ class SplitPipeline:
                 self._check_files(load, source, parser_byte_count)
             is_decoding = True
             self._load_split(load, reader, readers)
-        except _LoadCancelledError:
+        except (_LoadCancelledError, ColumnsEvictedError):
             pass
         except Exception as error:
             logger.debug("cannot load %s", source.files[0].path, exc_info=True)
@@ -815,7 +815,9 @@ class SplitPipeline:
     def _load_chunk(
         self, load: _Load, reader: SplitReader, readers: Mapping[CachedSplit, SplitReader], index: int, chunk: Chunk
     ) -> None:
-        row_bytes = chunk.byte_count
+        row_bytes, peak_bytes = chunk.byte_count, chunk.peak_byte_count
+        if isinstance(reader, SharedReader) and reader.view_row_byte_count:
+            row_bytes = peak_bytes = chunk.row_count * reader.view_row_byte_count
         with self._condition:
             thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
             if reader.has_large_pages and (load.cached.batch_byte_count or 0) > THREAD_BUFFER_BYTES:
@@ -823,7 +825,7 @@ class SplitPipeline:
             # Few loads run at once under a limit that clips these terms, so the process's constant covers the rest.
             byte_count = min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes, self._reserve_byte_count)
             response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)
-            byte_count += chunk.peak_byte_count + max(response_bytes - load.parser_byte_count, 0)
+            byte_count += peak_bytes + max(response_bytes - load.parser_byte_count, 0)
             byte_count = max(min(byte_count, load.cached.layout.max_byte_count), row_bytes)
             is_first_read = reader.source.files[0].is_local and index >= len(load.cached.chunk_summaries)
             # A later slice of a row group reads the same pages as its first.
@@ -1005,6 +1007,8 @@ class SplitPipeline:
             primaries = [other for other in reversed(splits) if not other.source.is_backup]
             excess = evict((other for other in primaries if other.scan and other.allocation is own), excess)
             if excess > 0 and not any(self._has_unfinished_chunk(other) for other in primaries):
+                for scan in (scan for scan in self._scans if scan.allocation is not own):
+                    scan.last_chunk = None  # The last chunks of many scans can fill the memory.
                 excess = evict(primaries, excess)
             if excess > 0:
                 return False
@@ -1068,6 +1072,7 @@ class SplitPipeline:
             load.progress_time = time.monotonic()
 
     def _publish_chunk(self, cached: CachedSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
+        assert index not in cached.chunks, f"chunk {index} of {cached.path} was loaded twice"
         if index == len(cached.chunk_summaries) and cached.summary is None:
             cached.chunk_summaries.append(summary)
         elif cached.chunk_summaries[index : index + 1] != [summary]:

@@ -5,6 +5,7 @@ then decides what that means. See journal/shared-reads.md.
 """
 
 import copy
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
@@ -28,6 +29,10 @@ _MEMBER_ROW_BYTES = 40
 """A further model's label, weight and cached margins."""
 
 
+class ColumnsEvictedError(Exception):
+    """The columns that a load was to take from memory are gone, so it must start again."""
+
+
 class SharedReader(SplitReader):
     """`InputError` means that no member can be served."""
 
@@ -38,7 +43,12 @@ class SharedReader(SplitReader):
         vars(self).update(vars(first))
         self.members = members
         """Those that have not been dropped."""
-        self._loaded = {item.block.first_row: item for item in loaded_columns if item}
+        self._loaded = weakref.WeakValueDictionary({item.block.first_row: item for item in loaded_columns if item})
+        self._loaded_chunks = {
+            (item.encoding, item.block.first_row, item.block.row_count) for item in loaded_columns if item
+        }
+        self.view_row_byte_count: int | None = None
+        """What a row takes if no feature needs decoding."""
         self._encodings = {member: get_dense_encoding(member.settings, member.encoding) for member in members}
         self._names: dict[Encoding | None, set[str]] = defaultdict(set)
         """The features that it decodes. Each encoding has tiles of its own."""
@@ -74,6 +84,8 @@ class SharedReader(SplitReader):
                 names += plan.input_names
                 row_byte_count += plan.row_byte_count - count_row_bytes(0) // 2
                 buffer_byte_counts.append(plan.buffer_row_byte_count)
+        if not any(self._names.values()) and not any(plan.id_names for plan in plans):
+            self.view_row_byte_count = row_byte_count
         sizes = replace(
             plans[0],
             input_names=list(dict.fromkeys(names)),
@@ -125,10 +137,11 @@ class SharedReader(SplitReader):
         report_progress: Callable[[float], None],
     ) -> StoredColumns:
         loaded = None
-        if any(item.encoding == encoding for item in self._loaded.values()):
-            loaded = self._loaded.pop(chunk.first_row, None)
-            if loaded is None or loaded.block.row_count != chunk.row_count:
+        if any(encoding == loaded_encoding for loaded_encoding, *_ in self._loaded_chunks):
+            if (encoding, chunk.first_row, chunk.row_count) not in self._loaded_chunks:
                 raise InputError("the chunks in memory have other boundaries")
+            if (loaded := self._loaded.get(chunk.first_row)) is None:
+                raise ColumnsEvictedError
             if not self._names[encoding]:
                 report_progress(1.0)
                 return loaded
