@@ -106,10 +106,12 @@ def start_deployment(stack, directory, root, models, arguments):
     command = [arguments.python, "-m", "detnewton"]
     options = [f"--data={root}", f"--replica={address}", "--site=main", "--features=x*", f"--window={arguments.window}"]
     subprocess.run([*command, "init", directory, *options], check=True, capture_output=True, env=build_environment("a"))
-    sections = {"default": {"priority": 1}} if not (arguments.plain or arguments.equal_priorities) else {}
+    sections = {}
     for name, (label, features, country) in list(models.items())[1:]:
         where = {"where": f"country = '{country}'"} if country else {}
-        sections[name] = {"training": {"label": label, "features": features, **where}}
+        sections[name] = {"training": {"label": label, "features": features, **where}} | (
+            {"priority": 1} if arguments.equal_priorities else {}
+        )
     config_path.write_text(f"{config_path.read_text()}\n{tomli_w.dumps({'models': sections}) if sections else ''}")
 
     def start_node(name, *options):

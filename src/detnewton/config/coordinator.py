@@ -142,12 +142,17 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             raise ValueError(f"marker must be a file name, got {self.marker!r}")
 
 
+MAX_PRIORITY = 1000
+Priority = Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)]
+
+
 class ModelConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A named model."""
 
     training: dict[str, Any] = {}
     """The keys of `[training]` whose values differ for this model."""
     schedule: ScheduleSettings = ScheduleSettings()
+    priority: Priority = 0
 
 
 class LoggingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -12,9 +12,11 @@ from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusConfig, ConsensusTimeouts, ReplicaConfig
 from detnewton.config.coordinator import (
+    MAX_PRIORITY,
     CoordinatorConfig,
     LoggingSettings,
     ModelConfig,
+    Priority,
     ReplicaMove,
     ScheduleSettings,
     SnapshotSettings,
@@ -39,6 +41,8 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     worker: WorkerConfig = WorkerConfig()
     snapshots: SnapshotSettings = SnapshotSettings()
     schedule: ScheduleSettings = ScheduleSettings()
+    priority: Priority = 1
+    """Of the default model."""
     training: TrainingSettings = TrainingSettings()
     """The settings of scheduled retrains, and the defaults of requested ones."""
     models: dict[ModelName, ModelConfig] = {}
@@ -92,6 +96,12 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def _has_own_label(self, model_name: str, label: str) -> bool:
         return model_name != DEFAULT_MODEL and label != self.training.label
+
+    def get_priority(self, model_name: str, publish: bool) -> int:
+        """Workers serve a higher one first. Candidates come last."""
+        if not publish:
+            return -MAX_PRIORITY - 1
+        return self.priority if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).priority
 
     def get_schedule(self, model_name: str) -> ScheduleSettings:
         return self.schedule if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).schedule

@@ -13,6 +13,7 @@ from detnewton.control.transitions import apply_command
 from detnewton.formats.reports import RetrainState
 
 YIELD_SECONDS = 15.0
+MAX_RUNNING_COUNT = 128
 
 
 class Activity(NamedTuple):
@@ -45,7 +46,7 @@ class Observations:
     """By retrain id."""
     returned_ids: Set[str] = frozenset()
     """The partial retrains whose missing data can be read again."""
-    max_running_count: int = 1
+    max_running_count: int = MAX_RUNNING_COUNT
     """How many retrains the workers can serve at once."""
 
 

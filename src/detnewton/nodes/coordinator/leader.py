@@ -5,8 +5,9 @@ import logging
 import math
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from operator import attrgetter
 
 import msgspec
@@ -18,7 +19,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder
 from detnewton.control.errors import LowerCoverageError
-from detnewton.control.planning import Observations, list_partial_retrains
+from detnewton.control.planning import Observations, list_partial_retrains, list_queue
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import encode_value
@@ -68,9 +69,8 @@ FULL_DISK_BACKOFF_SECONDS = 3.0
 class LiveState(msgspec.Struct, frozen=True, kw_only=True):
     """What only the leader knows."""
 
-    retrain_id: str | None
-    progress: Progress | None
-    """None while the active retrain is being started."""
+    running: dict[str, Progress | None]
+    """By retrain id, in the order of the queue. None while the retrain is being started."""
     commit_problem: str
     workers: list[WorkerStatus] | None
     """Every expected worker, if they were requested."""
@@ -78,6 +78,14 @@ class LiveState(msgspec.Struct, frozen=True, kw_only=True):
     """By model: why its schedule cannot proceed."""
     is_inferred: bool = False
     """The leader holds its lease but has not answered, so this is what a follower knows."""
+
+    @property
+    def retrain_id(self) -> str | None:
+        return next(iter(self.running), None)
+
+    @property
+    def progress(self) -> Progress | None:
+        return next(iter(self.running.values()), None)
 
 
 class Leader:
@@ -104,8 +112,10 @@ class Leader:
         self._history = history
         self._metrics = metrics
         self._schedule_problems: dict[str, str] = {}
-        self._runner: RetrainRunner | None = None
+        self._runners: dict[str, RetrainRunner] = {}
+        """By retrain id."""
         self._drivers = Drivers(self.hub, config.timing, metrics.record_rejection, metrics.record_root_read)
+        self._attempt_ends = ChangeNotifier()
         self._delegator = ListingDelegator(self.hub)
         self._early_departures: list[ConnectedWorker] | None = None
         """While a term reads its state: the workers that have disconnected since the election."""
@@ -155,12 +165,13 @@ class Leader:
         """Return None unless this replica leads."""
         if self.term is None or self.expected_workers is None:
             return None
-        runner = None if self._runner is None or self._runner.is_renewing else self._runner
-        retrain = runner.retrain if runner else next(iter(self.term.state.list_running()), None)
-        progress = self._runner.get_progress() if self._runner else None
+        reports = {key: runner.get_progress() for key, runner in self._runners.items()}
+        queue = (retrain for retrain in list_queue(self.term.state) if retrain.attempt.state is RetrainState.RUNNING)
+        running: dict[str, Progress | None] = {retrain.id: None for retrain in queue}
+        running |= {key: reports[key] for key, runner in self._runners.items() if not runner.is_renewing}
+        progress = next(filter(None, [*running.values(), *reports.values()]), None)
         return LiveState(
-            retrain_id=retrain.id if retrain else None,
-            progress=progress if runner else None,
+            running=running,
             commit_problem=self.get_commit_problem(),
             workers=self.expected_workers.list_workers(progress) if includes_workers else None,
             schedule_problems=dict(self._schedule_problems),
@@ -204,7 +215,11 @@ class Leader:
                 term.raise_when_ended(),
                 self._raise_when_unhealthy(),
                 self._consensus.separate_leaders(term.lock_writes),
-                self._run_queue(term),
+                term.run_for_each(
+                    lambda: [item.target for item in list_queue(term.state)], partial(self._run_target, term)
+                ),
+                self._watch_partial_retrains(term),
+                self._send_preloads(term),
                 watch_snapshots(term),
                 run_schedules(term, self._schedule_problems),
                 self.expected_workers.run(),
@@ -221,36 +236,57 @@ class Leader:
             await asyncio.sleep(HEALTH_POLL_SECONDS)
         raise TermEndedError(self._history.problem)
 
-    async def _run_queue(self, term: LeaderTerm) -> None:
+    async def _run_target(self, term: LeaderTerm, target: tuple[str, bool]) -> None:
+        """Run the attempts of one model, or of its candidates, until this is cancelled."""
         while True:
-            snapshot = term.state.preloaded_snapshot
-            if running := term.state.list_running():
+            changed = term.changes.get_next_change()
+            if running := [retrain for retrain in term.state.list_running() if retrain.target == target]:
                 await self._run_attempt(term, running[0])
-                continue
-            self._clear_commit_problem()
-            self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
-            watches = self._find_returned_data(term), _wait_for_change(term, term.state)
+                self._attempt_ends.notify_waiters()
+            else:
+                await changed.wait()
+
+    async def _send_preloads(self, term: LeaderTerm) -> None:
+        """An assignment cancels the hint, so it is repeated whenever the workers become idle."""
+        while True:
+            snapshot, ended = term.state.preloaded_snapshot, self._attempt_ends.get_next_change()
+            if not (self._runners or term.state.list_running()):
+                self._clear_commit_problem()
+                self.hub.set_preload(
+                    Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None
+                )
+            await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot")))
+
+    async def _watch_partial_retrains(self, term: LeaderTerm) -> None:
+        def list_partials(state: ClusterState) -> list[Retrain]:
+            return list_partial_retrains(state, self._config, time.time())
+
+        while True:
+            watches = self._find_returned_data(term), _wait_for_change(term, list_partials)
             if retrain_id := await run_until_first_exit(*watches):
                 await term.execute_plan(Observations(returned_ids={retrain_id}))
 
     async def _find_returned_data(self, term: LeaderTerm) -> str | None:
         """Return the id of a partial retrain whose data has returned. The models take turns."""
         while partials := list_partial_retrains(term.state, self._config, time.time()):
-            for partial in partials:
-                remaining_seconds = partial.requested_at + self._config.timing.deadline_seconds - time.time()
+            for retrain in partials:
+                while retrain.id in self._runners:  # Its renewal has the same id, by which messages are routed.
+                    await self._attempt_ends.get_next_change().wait()
+                remaining_seconds = retrain.requested_at + self._config.timing.deadline_seconds - time.time()
                 seconds = min(remaining_seconds, RETURN_WATCH_SECONDS if partials[1:] else math.inf)
-                with suppress(TimeoutError), self._use_driver(partial.request.model) as driver:
+                with suppress(TimeoutError), self._use_driver(retrain) as driver:
                     async with asyncio.timeout(seconds):
                         with suppress(DetnewtonError):
-                            if await wait_for_return(term, driver, partial):
-                                return partial.id
+                            if await wait_for_return(term, driver, retrain):
+                                return retrain.id
                         await asyncio.sleep(RETURN_WATCH_SECONDS)  # The cause of the probe's end may pass.
         return await asyncio.Future[str]()
 
     @contextmanager
-    def _use_driver(self, model: str) -> Iterator[MachineDriver]:
+    def _use_driver(self, retrain: Retrain) -> Iterator[MachineDriver]:
+        priority = self._config.get_priority(*retrain.target)
         try:
-            with defer_full_collections(), self._drivers.open_driver(model) as driver:
+            with defer_full_collections(), self._drivers.open_driver(retrain.request.model, priority) as driver:
                 yield driver
         except IdentityChangedError as error:  # The retrain or the probe is still due, so it gets a new machine.
             logger.info("resuming from the last saved round", extra={"reason": str(error)})
@@ -259,9 +295,9 @@ class Leader:
         fields = {"retrain": retrain.id, "snapshot": retrain.request.snapshot.name, "attempt": retrain.attempt.number}
         logger.info("retrain started", extra=fields)
         try:
-            with self._use_driver(retrain.request.model) as driver:
-                self._runner = RetrainRunner(term, retrain, driver, self._handle_commit)
-                await self._runner.run()
+            with self._use_driver(retrain) as driver:
+                self._runners[retrain.id] = RetrainRunner(term, retrain, driver, self._handle_commit)
+                await self._runners[retrain.id].run()
         except UNAVAILABLE_ERRORS:
             raise
         except CommitDelayedError as error:
@@ -269,9 +305,8 @@ class Leader:
         except Exception as error:
             await _end_attempt(term, retrain, error)
         finally:
-            if self._runner and self.expected_workers:
-                self.expected_workers.record_retrain_end(self._runner.get_progress())
-            self._runner = None
+            if (runner := self._runners.pop(retrain.id, None)) and self.expected_workers:
+                self.expected_workers.record_retrain_end(runner.get_progress())
 
     async def _delay_retrain(self, term: LeaderTerm, retrain: Retrain, error: CommitDelayedError) -> None:
         """`retrain` stays queued, and resumes from its last saved round after the backoff."""
@@ -293,10 +328,9 @@ class Leader:
         self._commit_problem = ""
 
 
-async def _wait_for_change(term: LeaderTerm, state: ClusterState) -> None:
-    """A change of the expected workers is none, because it must not restart the watch for returning data."""
-    get_watched = attrgetter("retrains", "models", "preloaded_snapshot")
-    while get_watched(term.state) == get_watched(state):
+async def _wait_for_change(term: LeaderTerm, get_watched: Callable[[ClusterState], object]) -> None:
+    value = get_watched(term.state)
+    while get_watched(term.state) == value:
         await term.changes.get_next_change().wait()
 
 

@@ -154,11 +154,11 @@ class Replica:
             state = await self.read_state()
         except UNAVAILABLE_ERRORS:
             return None
-        retrain_id = next((retrain.id for retrain in state.list_running()), None)
+        running = dict.fromkeys(retrain.id for retrain in state.list_running())
         last, answer_time = self._last_answer or (None, -math.inf)
-        if last is not None and last.retrain_id == retrain_id and now - answer_time < 2 * UNANSWERED_SECONDS:
+        if last is not None and last.running.keys() == running.keys() and now - answer_time < 2 * UNANSWERED_SECONDS:
             return msgspec.structs.replace(last, workers=None, is_inferred=True)
-        return LiveState(retrain_id=retrain_id, progress=None, commit_problem="", workers=None, is_inferred=True)
+        return LiveState(running=running, commit_problem="", workers=None, is_inferred=True)
 
     async def _request_live_state(self, includes_workers: bool) -> LiveState | None:
         leader = self.consensus.election.leader

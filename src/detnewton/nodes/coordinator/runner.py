@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 
 ACTIVITY_INTERVAL_SECONDS = 0.25
 RENEWAL_YIELD_SECONDS = 1.0
-"""A queued retrain waits at most this long after a publication for the renewal of the reference."""
+"""The model's next retrain waits at most this long after a publication for the renewal of the reference."""
 
 
 class RetrainRunner:
@@ -219,7 +219,8 @@ class RetrainRunner:
         published = self._term.state.get_model(self.retrain.request.model).publication
         if (machine and machine.is_finished) or published is None or published.version > version:
             return False
-        return not self._term.state.list_running() or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
+        has_successor = any(retrain.target == self.retrain.target for retrain in self._term.state.list_running())
+        return not has_successor or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
 
     async def _wait_for_interruption(self) -> None:
         while self._is_current() and self._error is None and self._observe_change() is None:

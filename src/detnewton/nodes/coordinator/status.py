@@ -56,7 +56,7 @@ def describe_retrain(
     publication, replaced_by = control.get_model(request.model).publication, None
     if state is RetrainState.PUBLISHED and publication and not is_in_service(control, retrain, attempt):
         replaced_by = publication.version
-    is_active = live is not None and live.retrain_id == retrain.id and not retrain.is_finished
+    is_active = live is not None and retrain.id in live.running and not retrain.is_finished
     has_settings = retrain.id in control.retrains and len(encode_value(request.settings)) <= _MAX_SETTINGS_BYTES
     return RetrainStatus(
         id=retrain.id,
@@ -76,7 +76,7 @@ def describe_retrain(
         finished_at=attempt.finished_at,
         age_seconds=max(0.0, (attempt.finished_at or time.time()) - attempt.submitted_at),
         deadline_seconds=replica.config.timing.deadline_seconds,
-        progress=live.progress if live and is_active else None,
+        progress=live.running[retrain.id] if live and is_active else None,
         cursor=compute_digest(encode_value((retrain.id, attempt.number, attempt.version, state, reason)))[:16],
         model=request.model,
         publish=request.publish,
@@ -118,20 +118,20 @@ def _derive_state(replica: Replica, retrain: Retrain, live: LiveState | None) ->
     if live is None:
         problem = replica.leader.get_commit_problem() or replica.history.problem
         return RetrainState.DELAYED, "no leader is answering" + (f"; {problem}" if problem else "")
-    if live.retrain_id != retrain.id:
+    if retrain.id not in live.running:
         return RetrainState.PENDING if attempt.yielded_at is None else RetrainState.DELAYED, attempt.reason
     if live.commit_problem:
         return RetrainState.DELAYED, f"retrying after a failed write: {live.commit_problem}"
-    if live.progress is None:
+    if (progress := live.running[retrain.id]) is None:
         return RetrainState.RUNNING, "waiting for the leader's report" if live.is_inferred else "starting"
-    return live.progress.state, live.progress.reason
+    return progress.state, progress.reason
 
 
 async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatus:
     control = await replica.read_state()
     retrain = await find_retrain(control, replica.require_log(), retrain_id)
     live = None if retrain.is_finished else await replica.fetch_live_state()
-    if live is not None and live.retrain_id != retrain.id:  # It may have finished since the first read.
+    if live is not None and retrain.id not in live.running:  # It may have finished since the first read.
         retrain = await find_retrain(control := await replica.read_state(), replica.require_log(), retrain_id)
     return describe_retrain(replica, control, retrain, live)
 
