@@ -14,7 +14,7 @@ import msgspec
 
 from detnewton.api import WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_until_first_exit
+from detnewton.concurrency.tasks import run_until_first_exit, wait_for_first
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder

@@ -94,7 +94,8 @@ class WindowLister:
         self._catalogs = CatalogCache()
         self._restored: dict[tuple[str, str, str | None, tuple[str, ...]], dict[str, RestoredSnapshot]] = {}
         """By model, marker, weight column and suspended sites. Each is emptied when a retrain takes its tables."""
-        self._last_listing: tuple[TrainingRequest, Mapping[str, Verdict], WindowListing] | None = None
+        self._last_listings: dict[str, tuple[TrainingRequest, Mapping[str, Verdict], WindowListing]] = {}
+        """By model."""
 
     @property
     def is_failing(self) -> bool:
@@ -102,9 +103,10 @@ class WindowLister:
         return self._pending_count > 0 or time.monotonic() < self._failure_time + SLOW_LISTING_SECONDS
 
     def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
-        if self._last_listing is None or self._last_listing[:2] != (retrain.request, retrain.attempt.verdicts):
+        last = self._last_listings.get(retrain.request.model)
+        if last is None or last[:2] != (retrain.request, retrain.attempt.verdicts):
             return None
-        listing = self._last_listing[2]
+        listing = last[2]
         return listing if time.monotonic() - listing.finished_at < REUSE_SECONDS else None
 
     def take_restored_snapshots(self, model: str) -> list[RestoredSnapshot]:
@@ -150,7 +152,7 @@ class WindowLister:
         key = compute_snapshot_key(listing.snapshots[0].catalog, request.settings)
         if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
             return await self.list_files(state, request, trusts_cache=trusts_cache)
-        self._last_listing = request, verdicts, listing
+        self._last_listings[request.model] = request, verdicts, listing
         return listing
 
     async def _list_window(
