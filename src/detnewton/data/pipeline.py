@@ -300,6 +300,17 @@ class SplitPipeline:
                 self._start_loads()
             return {index: split.get_state() for index, split in self._get_allocation(slot).splits.items()}
 
+    def is_queued(self, slot: str) -> bool:
+        """Return whether other slots' work is advancing, and no read that `slot` waits for has stalled."""
+        with self._condition:
+            own, loads = self._get_allocation(slot), [load for load in self._loads.values() if load.owner]
+            stalled = (cached for load in loads if load.is_stalled for cached in load.cached.siblings)
+            if any(cached.slot == slot and cached in self._owners for cached in stalled):
+                return False
+            return any(scan.allocation is not own and scan.is_evaluating for scan in self._scans) or any(
+                load.get_owner().allocation is not own and not (load.is_stalled or load.needs_memory) for load in loads
+            )
+
     def is_cached(self, source: SplitSource) -> bool:
         """Return whether the split is wholly in memory or is being loaded, for any model."""
         with self._condition:

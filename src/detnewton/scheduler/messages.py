@@ -180,6 +180,8 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """By primary split that it has not loaded yet, in the order of loading: the file bytes that remain."""
     released_splits: list[int] = []
     """The RECALLED splits that are in none of its parts."""
+    is_queued: bool = False
+    """Its work waits for that of other retrains, and none of its reads has stalled."""
     is_leaving: bool = False
     """It has received SIGTERM, and answers only until its notice period ends."""
 

@@ -24,6 +24,10 @@ class Placement:
         self._retrains: dict[str, _Retrain] = {}
 
     @property
+    def retrain_count(self) -> int:
+        return len(self._retrains)
+
+    @property
     def is_shared(self) -> bool:
         return len(self._retrains) > 1
 
@@ -35,11 +39,15 @@ class Placement:
         self._retrains.pop(slot, None)
         self._update_snapshots()
 
-    def is_busy_elsewhere(self, worker: Worker) -> bool:
-        """Return whether one retrain's `worker` advances another retrain of at least that one's priority."""
-        states = {item.workers.get(worker.name): item.priority for item in self._retrains.values()}
-        priority = states.pop(worker, 0)
-        return any(other and states[other] >= priority and other.has_work and not other.is_stalled for other in states)
+    def is_busy_elsewhere(self, worker: Worker, snapshot: str | None = None) -> bool:
+        """Return whether one retrain's `worker` advances another of at least its priority, and of `snapshot` if given."""
+        retrains = {item.workers.get(worker.name): item for item in self._retrains.values()}
+        own = retrains.pop(worker, None)
+        return own is not None and any(
+            other.has_work and not other.is_stalled
+            for other, retrain in retrains.items()
+            if other and retrain.priority >= own.priority and snapshot in (None, retrain.snapshots[0])
+        )
 
     def _update_snapshots(self) -> None:
         names = {name for retrain in self._retrains.values() for name in retrain.snapshots}

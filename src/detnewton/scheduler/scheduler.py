@@ -559,7 +559,8 @@ class Scheduler:
                 continue
             if (worker := self._find_substitute(index)) not in slots or worker in attempts:
                 worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
-                if worker and not may_stream and self._placement.is_busy_elsewhere(worker):
+                snapshot = self.table.snapshots[0] if may_stream else None
+                if worker and primary.is_responsive and self._placement.is_busy_elsewhere(worker, snapshot):
                     return  # The two workers only evaluate the retrains in different orders.
             if worker and (may_stream or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:

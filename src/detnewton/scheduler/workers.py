@@ -191,6 +191,8 @@ class Worker:
         self.completed_backup_byte_count = report.backup_byte_count
         if has_advanced:
             self.record_advance(now)
+        elif report.is_queued:
+            self.progress_time, self.is_stalled = now, False
         return has_advanced
 
     def _record_reads(self, report: WorkerProgress) -> None:

@@ -42,6 +42,7 @@ Event = Callable[[Members, float], None]
 
 TIMER_SECONDS = 0.02
 """Resolution of the machine's timeouts. Events wake it at once."""
+_MAX_TIMER_SECONDS = 0.25
 _PROGRESS_SECONDS = 0.1
 _PROGRESS_COST_FACTOR = 20
 _COMMIT_SECONDS = 2.0
@@ -87,6 +88,11 @@ class MachineDriver:
         self._unhashed_files: list[tuple[str, FileEntry]] = []
         self._registrations: dict[str, SnapshotRegistration] = {}
         self._progress_time = self._commit_deadline = 0.0
+
+    @property
+    def timer_seconds(self) -> float:
+        """With many retrains, the timers would otherwise take most of the leader's time."""
+        return min(TIMER_SECONDS * max(self._planner.placement.retrain_count / 2, 1), _MAX_TIMER_SECONDS)
 
     def add_event(self, event: Event) -> None:
         if self.machine is not None:
@@ -179,7 +185,7 @@ class MachineDriver:
                     case _:
                         self._decision = instruction
                         self.has_decision.set()
-            await wait_for_event(self._wakeup, TIMER_SECONDS)
+            await wait_for_event(self._wakeup, self.timer_seconds)
 
     def _send_replies(self, replies: list[Acknowledgement | Rejection]) -> None:
         for reply in replies:
@@ -238,7 +244,7 @@ class MachineDriver:
             while True:
                 added, self._unhashed_files, start_time = self._unhashed_files, [], time.monotonic()
                 results = await run_in_daemon_thread(poll_results, added) if added or requests else {}
-                pause_seconds = max(TIMER_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - start_time))
+                pause_seconds = max(self.timer_seconds, _PROGRESS_COST_FACTOR * (time.monotonic() - start_time))
                 if results:
                     await self.call_machine(partial(RetrainMachine.set_file_fingerprints, results=results))
                 await wait_for_event(is_idle, min(pause_seconds, POLL_SECONDS))

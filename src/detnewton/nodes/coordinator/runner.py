@@ -20,14 +20,14 @@ from detnewton.concurrency.tasks import (
     wait_for_first,
 )
 from detnewton.control.commands import FailAttempt, RegisterShards, SkipSnapshots
-from detnewton.control.planning import Activity, Observations, plan_commands
+from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
 from detnewton.control.registrations import find_registrations
 from detnewton.control.snapshots import find_failures, find_rate_conflicts
 from detnewton.control.state import Origin, Retrain
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
-from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
+from detnewton.nodes.coordinator.driver import MachineDriver
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.gate_inputs import read_review_context
 from detnewton.nodes.coordinator.listing import build_attempt_spec, identify_files
@@ -101,7 +101,7 @@ class RetrainRunner:
                     if observations := self._observe_change():
                         await term.execute_plan(observations)
                         continue
-                    if decision is None and await wait_for_event(self._driver.has_decision, TIMER_SECONDS):
+                    if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
                     await self._save_registrations()
                     if isinstance(decision, Finish):
@@ -132,6 +132,9 @@ class RetrainRunner:
             return None
         delay = self._find_delay()
         self._delay_time = math.inf if delay is None else min(self._delay_time, now)
+        if delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT:
+            self._activity_time = now
+            return None
         activity = Activity(delay, max(0.0, now - self._delay_time), max(0.0, now - self._first_round_time))
         observations = Observations(activities={self.retrain.id: activity})
         if plan_commands(self._term.state, observations, self._term.config, time.time()):
@@ -224,7 +227,7 @@ class RetrainRunner:
 
     async def _wait_for_interruption(self) -> None:
         while self._is_current() and self._error is None and self._observe_change() is None:
-            await asyncio.sleep(TIMER_SECONDS)
+            await asyncio.sleep(self._driver.timer_seconds)
 
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
         """Return whether the storage still holds the files, other than the missing ones. False if interrupted."""

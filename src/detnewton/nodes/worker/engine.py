@@ -29,6 +29,8 @@ class SplitProgress(NamedTuple):
     is_resident: bool = False
     needs_memory: bool = False
     """It does not fit, and waits because the request `holds_rows`."""
+    is_queued: bool = False
+    """As in `WorkerProgress`."""
 
 
 class PartResult(NamedTuple):

@@ -203,11 +203,11 @@ class SplitHost:
         if self._profiler is not None:
             progress = self._profiler.get_progress()
         else:
-            progress = {}
+            progress, is_queued = {}, self._pipeline.is_queued(self._slot)
             for index, state in self._pipeline.get_states(self._slot).items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
                 progress[index] = SplitProgress(
-                    state.completed_share, state.summary, failure, state.is_resident, state.needs_memory
+                    state.completed_share, state.summary, failure, state.is_resident, state.needs_memory, is_queued
                 )
         failures = self._unlisted | self._evaluation_failures
         progress |= {index: SplitProgress(failure=failure) for index, failure in failures.items()}

@@ -318,7 +318,8 @@ class Session:
             return
         attempts, progress = self._running[number], self._engine.get_progress()
         shares = {attempt: progress.get(attempt[0], SplitProgress()).completed_share for attempt in attempts}
-        if (total := math.fsum(shares.values())) != self._primary_share:
+        is_queued = any(item.is_queued for item in progress.values())
+        if (total := math.fsum(shares.values())) != self._primary_share or is_queued:
             self._primary_share, self._primary_progress_time = total, now
         is_stalled = now >= self._primary_progress_time + _STALL_FACTOR * self.assignment.report_seconds
         if not (is_stalled or self._is_leaving) or 1 not in shares.values():
@@ -419,5 +420,6 @@ class Session:
             failures={index: failure for (index, _), failure in self._failures.items()},
             unread_byte_counts=self._count_unread_bytes(loading),
             released_splits=sorted(index for index, _ in recalled - running - finished),
+            is_queued=any(item.is_queued for item in progress.values()),
             is_leaving=self._is_leaving,
         )
