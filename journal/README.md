@@ -759,3 +759,4 @@ The [manual](../README.md#documentation) describes the present product.
 - [Verifying convergence without a pooled round](verified-convergence.md)
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
+- [The row filter](row-filter.md)

@@ -56,6 +56,7 @@ ARGUMENTS = {
     "rivals": "--plot {directory}/plot.png --cases regional --curvatures auto --shards 1",
     "rounds": "small --shards 10 --seeds 1 --warm-hours 1 --processes 1",
     "routine_changes": "--events freeze_follower",
+    "row_filter": "--rows 4000 --features 3 --workers 1 --selectivities 0.5 --orders sorted --repeats 1",
     "scaling": "8000x3 --shards 1 --repeats 1",
     "scheduler_simulation": "--seeds 1 --workers 4 --processes 1",
     "scoring": "--rows 100 --repeats 1 --formats onnx",

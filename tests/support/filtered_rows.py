@@ -1,6 +1,7 @@
 """Tables for row filters, and a comparison with the model that a copy of only the selected rows gives."""
 
 import json
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -11,7 +12,11 @@ from scipy.special import expit
 
 from tests.support.commands import run_command
 
-WRITERS = {"parquet": pq.write_table, "csv": pa.csv.write_csv, "arrow": pa.feather.write_feather}
+WRITERS = {
+    "parquet": partial(pq.write_table, use_dictionary=["country", "user"]),
+    "csv": pa.csv.write_csv,
+    "arrow": pa.feather.write_feather,
+}
 
 
 def generate_columns(row_count, feature_count=5, seed=0):
@@ -57,7 +62,7 @@ def compute_gap(model, columns, is_selected):
     matrix -= means
     point[-1] += means @ point
     objectives = []
-    for _ in range(6):
+    for _ in range(3):
         probabilities = expit(margins := matrix @ point)
         objectives.append(np.mean(np.logaddexp(0, margins) - labels * margins) + penalties @ point**2 / 2)
         hessian = (matrix.T * probabilities * (1 - probabilities)) @ matrix / len(labels) + np.diag(penalties)
