@@ -17,6 +17,7 @@ def store_columns(
     bounds: np.ndarray,
     sample_rows: np.ndarray,
     click_rows: np.ndarray,
+    click_weights: np.ndarray,
     weights: np.ndarray,
     scratch: np.ndarray,
     tiles: np.ndarray,
@@ -34,7 +35,7 @@ def store_columns(
     """
     for k in range(len(sources)):
         address, column = cast_address(sources[k, 0]), sources[k, 2]
-        rows, outputs = (sample_rows, click_rows, weights, scratch), (errors[k], statistics[column])
+        rows, outputs = (sample_rows, click_rows, click_weights, weights, scratch), (errors[k], statistics[column])
         if sources[k, 1] == prototype.itemsize:
             values = carray(address, bounds[1], prototype.dtype)
             _store_column(values, bounds[0], rows, tiles, column, outputs)
@@ -50,7 +51,7 @@ def _store_column(
     column: int,
     outputs: tuple[np.ndarray, ...],
 ) -> None:
-    (sample_rows, click_rows, weights, scratch), (errors, statistics) = rows, outputs
+    (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
     shift = _choose_shift(values, sample_rows, scratch)
     _summarize_values(values, shift, first_row, statistics)
     minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
@@ -72,7 +73,7 @@ def _store_column(
     click_total = 0.0
     for k in range(len(click_rows)):
         row = np.uint64(click_rows[k])
-        click_total += weights[row if len(weights) > 1 else np.uint64(0)] * (values[row] - shift)
+        click_total += click_weights[k] * (values[row] - shift)
     statistics[Statistic.CLICK_TOTAL.value] = click_total
     _write_tiles(
         values, shift, 1 / unit, carray(cast_address(scratch.ctypes.data), tiles.shape[2], np.float32), tiles, column
@@ -151,6 +152,46 @@ def _summarize_weighted_values(values: np.ndarray, shift: float, weights: np.nda
     statistics[Statistic.TOTAL.value], statistics[Statistic.SQUARE_TOTAL.value] = total, square_total
     statistics[Statistic.MINIMUM.value] = _decode_order(minimum)
     statistics[Statistic.MAXIMUM.value] = _decode_order(maximum)
+
+
+@compile_kernel()
+def summarize_columns(
+    tiles: np.ndarray,
+    positions: np.ndarray,
+    error_tiles: np.ndarray,
+    error_positions: np.ndarray,
+    no_errors: np.ndarray,
+    weights: np.ndarray,
+    click_weights: np.ndarray,
+    statistics: np.ndarray,
+) -> None:
+    """Add the totals and extremes of stored cells to `statistics`. The zeros `no_errors` stand for a position of -1."""
+    for t in range(len(tiles)):
+        start = t * tiles.shape[2]
+        for j in range(len(positions)):
+            errors = error_tiles[t, error_positions[j]] if error_positions[j] >= 0 else no_errors
+            _summarize_cells(tiles[t, positions[j]], errors, weights[start:], click_weights[start:], statistics[j])
+
+
+@compile_kernel(reorders_sums=True)
+def _summarize_cells(
+    cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, click_weights: np.ndarray, statistics: np.ndarray
+) -> None:
+    total = square_total = click_total = 0.0
+    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
+    minimum, maximum = highest, lowest
+    for i in range(len(cells)):
+        value = _subtract_shift(np.float64(cells[i]), -np.float64(errors[i]))
+        total += weights[i] * value
+        square_total += weights[i] * value * value
+        click_total += click_weights[i] * value
+        minimum = min(minimum, _encode_order(value) if weights[i] > 0 else highest)
+        maximum = max(maximum, _encode_order(value) if weights[i] > 0 else lowest)
+    statistics[Statistic.TOTAL.value] += total
+    statistics[Statistic.SQUARE_TOTAL.value] += square_total
+    statistics[Statistic.CLICK_TOTAL.value] += click_total
+    statistics[Statistic.MINIMUM.value] = min(statistics[Statistic.MINIMUM.value], _decode_order(minimum))
+    statistics[Statistic.MAXIMUM.value] = max(statistics[Statistic.MAXIMUM.value], _decode_order(maximum))
 
 
 @compile_kernel()
