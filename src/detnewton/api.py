@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from detnewton.config.consensus import ReplicaConfig
 from detnewton.config.coordinator import ScheduleSettings
-from detnewton.formats.reports import GateReport, Progress, RetrainState, RoundKind, WeightDiagnostics
+from detnewton.formats.reports import GateReport, Progress, RetrainState, RoundKind, ServedEvaluation, WeightDiagnostics
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, ModelName, TrainingSettings
 from detnewton.model import Model
 
@@ -139,6 +139,8 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The version of the retrain's newest model. When `state` is `published`, it is the published version."""
     is_input_error: bool
     gate: GateReport | None
+    served_evaluation: ServedEvaluation | None = None
+    """The metrics of the previous model on this snapshot. None without one, or until the optimizer has ended."""
     shard_errors: dict[str, str] = {}
     """Why shards are missing from the finished retrain."""
     skipped_snapshots: dict[str, str] = {}

@@ -22,6 +22,7 @@ def finish_attempt(
         reason=outcome.reason[:MAX_REASON_LENGTH],
         is_input_error=outcome.is_input_error,
         gate=outcome.gate,
+        served_evaluation=outcome.served_evaluation,
         shard_errors=outcome.shard_errors,
         finished_at=draft.now,
         interruption=interruption,
@@ -32,6 +33,7 @@ def finish_attempt(
     if request.publish:
         _record_sampling(draft, retrain)
         _record_verdict(draft, retrain)
+        _record_served_evaluation(draft, retrain)
     return retrain
 
 
@@ -77,6 +79,16 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
     is_stated = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
     if is_stated and not (attempt.interruption and record and record.sampling):
         draft.update_snapshot(request.model, request.snapshot.name, sampling=Sampling.from_settings(request.settings))
+
+
+def _record_served_evaluation(draft: StateDraft, retrain: Retrain) -> None:
+    """The metrics are for new traffic, so a correction of the snapshot in service or a backfill does not set them."""
+    snapshot, evaluation = retrain.request.snapshot, retrain.attempt.served_evaluation
+    publication = draft.state.get_model(retrain.request.model).publication
+    if evaluation is None or evaluation.is_in_sample or publication is None:
+        return
+    if not (publication.snapshot.is_newer_than(snapshot) or (snapshot.time and snapshot == publication.snapshot)):
+        draft.update_model(retrain.request.model, served_evaluation=evaluation)
 
 
 def _record_verdict(draft: StateDraft, retrain: Retrain) -> None:

@@ -12,7 +12,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.registrations import SnapshotRegistration
-from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
+from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.model import Model
 from detnewton.verdicts.ledger import Verdict
@@ -136,6 +136,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     interruption: Interruption | None = None
     is_input_error: bool = False
     gate: GateReport | None = None
+    served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
 
 
@@ -244,6 +245,8 @@ class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     last_retrain_id: str = ""
     last_outcome: RetrainState | None = None
     """`last_retrain_id` and `last_outcome` are of the publishing retrain that finished last."""
+    served_evaluation: ServedEvaluation | None = None
+    """Of the last publishing retrain of a snapshot that the model in service had not seen."""
     snapshots: dict[str, SnapshotRecord] = {}
     """By name, least recently changed first."""
     schedule: ScheduleState = ScheduleState()

@@ -121,6 +121,28 @@ class Evaluation(Metrics, frozen=True, kw_only=True):
         return cls(**msgspec.structs.asdict(metrics), row_count=row_count, click_rate=click_rate)
 
 
+class CalibrationBin(msgspec.Struct, frozen=True, kw_only=True):
+    """The rows in one range of predictions."""
+
+    weight_sum: float
+    predicted_rate: float
+    click_rate: float
+
+
+class ServedEvaluation(Evaluation, frozen=True, kw_only=True):
+    """The metrics of the model that was in service when a retrain began, on all rows of its newest snapshot."""
+
+    version: int
+    snapshot: str
+    weight_sum: float
+    is_in_sample: bool
+    """That version was trained on the same files."""
+    is_estimate: bool
+    """Some rows were beyond the workers' memory, and their summaries were scored."""
+    calibration_bins: list[CalibrationBin]
+    """Up to 10 of about equal weight, by ascending prediction."""
+
+
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     row_count: int
     click_rate: float
@@ -171,6 +193,7 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     """The cause for each of the model's `missing_shards`, or each shard that failed the retrain; at most 100."""
     damaged_snapshots: dict[str, str] = {}
     """The cause for each older snapshot without which the retrain could have continued."""
+    served_evaluation: ServedEvaluation | None = None
 
 
 class WorkerState(enum.StrEnum):

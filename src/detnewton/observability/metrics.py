@@ -10,7 +10,15 @@ from dataclasses import dataclass, field
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
+from detnewton.formats.reports import (
+    Outcome,
+    Progress,
+    RetrainState,
+    RoundKind,
+    RoundSummary,
+    ServedEvaluation,
+    WeightDiagnostics,
+)
 from detnewton.model import Model
 from detnewton.retrain.messages import RejectionReason
 
@@ -18,6 +26,14 @@ METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 _FINAL_STATES = (RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED)
 _TRAINED_TIME_HELP = "Unix time at which the model in service was trained."
+_SERVED_GAUGES = (
+    ("log_loss", "log_loss", "Log-loss of the model in service on the last new snapshot."),
+    ("normalized_entropy", "normalized_entropy", "That log-loss over the entropy of the snapshot's click rate."),
+    ("calibration_ratio", "calibration", "Predicted over actual clicks in the last new snapshot."),
+    ("auc", "auc", "AUC of the model in service on the last new snapshot."),
+    ("version", "version", "The version that was scored on the last new snapshot."),
+)
+"""The name's suffix, the field of `ServedEvaluation`, and the description."""
 _ROUND_BUCKETS = (0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 60, 120, 300)
 _RETRAIN_BUCKETS = (1, 3, 10, 30, 60, 120, 300, 600, 1200, 3600)
 
@@ -31,6 +47,7 @@ class ModelMetrics:
     max_age_seconds: float | None
     """None for a model that is neither configured nor scheduled."""
     last_outcome: RetrainState | None
+    served_evaluation: ServedEvaluation | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -126,6 +143,25 @@ class _StateCollector:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)
         yield outcome
         yield from _collect_model_gauges(self.state.models)
+        yield from _collect_served_gauges(
+            {model.name: model.served_evaluation for model in self.state.models if model.served_evaluation}
+        )
+
+
+def _collect_served_gauges(evaluations: dict[str, ServedEvaluation]) -> Iterator[GaugeMetricFamily]:
+    for suffix, field_name, description in _SERVED_GAUGES:
+        family = GaugeMetricFamily(f"detnewton_model_served_{suffix}", description, labels=["model"])
+        for name, evaluation in evaluations.items():
+            if (value := getattr(evaluation, field_name)) is not None:
+                family.add_metric([name], value)
+        yield family
+    for kind, field_name in (("predicted", "predicted_rate"), ("actual", "click_rate")):
+        description = f"The {kind} click rate in a bin of the calibration curve."
+        family = GaugeMetricFamily(f"detnewton_model_served_bin_{kind}_ratio", description, labels=["model", "bin"])
+        for name, evaluation in evaluations.items():
+            for index, item in enumerate(evaluation.calibration_bins):
+                family.add_metric([name, str(index)], getattr(item, field_name))
+        yield family
 
 
 def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFamily]:

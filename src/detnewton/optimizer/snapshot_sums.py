@@ -20,6 +20,7 @@ from detnewton.optimizer.column_modes import ColumnModes, combine_modes, sample_
 from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums, combine_losses, sum_losses
 from detnewton.optimizer.row_sample import sample_rows
 from detnewton.optimizer.segment_sums import SegmentSums, combine_segments, sum_segments
+from detnewton.optimizer.served_sums import ServedSums, combine_served_sums
 
 _Part = TypeVar("_Part")
 
@@ -106,6 +107,8 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     losses: LossSums | None = None
     modes: dict[int, ColumnModes] = {}
     """For `SnapshotQuery.score_ages`. Each split returns them once, with its moments."""
+    served: ServedSums | None = None
+    """Of the newest snapshot."""
 
     def count_bytes(self) -> int:
         arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
@@ -113,6 +116,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         arrays += [item.click_shifts for item in self.columns.values() if item.click_shifts is not None]
         arrays += [item.segments.values for item in self.scores.values() if item.segments]
         arrays += [item.entries for item in self.modes.values()]
+        arrays += [self.served.histograms] if self.served else []
         return sum(array.nbytes for array in (*arrays, *(self.losses.list_arrays() if self.losses else ())))
 
     def is_well_formed(self, query: SnapshotQuery, feature_count: int, candidate_count: int, has_current: bool) -> bool:
@@ -129,6 +133,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and self.scores.keys() | self.modes.keys() <= set(query.score_ages)
             and all(item.is_well_formed(feature_count) for item in self.modes.values())
             and all(item.segments.is_well_formed(feature_count) for item in scores if item.segments)
+            and (self.served is None or self.served.is_well_formed())
             and self.columns.keys() <= set(query.column_ages)
             and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
             and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
@@ -213,6 +218,7 @@ class SnapshotAccumulator:
         self._column_parts: list[tuple[int, int, _ColumnPart]] = []
         self._mode_parts: list[tuple[int, int, ColumnModes]] = []
         self._segment_parts: list[tuple[int, tuple[int, int], SegmentSums]] = []
+        self._served_parts: list[tuple[tuple[int, int], ServedSums]] = []
 
     def add_columns(self, age: int, split_index: int, rows: SplitRows, sample: ColumnSample | None = None) -> None:
         """`sample` is set if `rows` is a summary."""
@@ -231,6 +237,10 @@ class SnapshotAccumulator:
         if age in self._score_ages and age in self._detailed_ages and rows.moments.weight_sum > 0:
             sums = sum_segments(part, rows.moments, part is rows.slices[0], models)
             self._segment_parts.append((age, (split_index, part.block.first_row), sums))
+
+    def add_served_sums(self, split_index: int, block: RowBlock, sums: ServedSums | None) -> None:
+        if sums:
+            self._served_parts.append(((split_index, block.first_row), sums))
 
     def add_margins(
         self,
@@ -269,7 +279,9 @@ class SnapshotAccumulator:
         modes = {age: combine_modes(parts) for age, parts in _group_by_age(self._mode_parts).items()}
         loss_parts = [sums for _, sums in sorted(self._loss_parts, key=itemgetter(0))]
         losses = combine_losses(loss_parts) if loss_parts else None
-        return SnapshotSums(scores, columns, losses, modes) if scores or columns or losses or modes else None
+        served_parts = [sums for _, sums in sorted(self._served_parts, key=itemgetter(0))]
+        served = combine_served_sums(served_parts) if served_parts else None
+        return SnapshotSums(scores, columns, losses, modes, served) if scores or columns or losses or modes else None
 
 
 def _group_by_age(parts: Sequence[tuple[int, object, _Part]]) -> dict[int, list[_Part]]:

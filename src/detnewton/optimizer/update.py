@@ -171,7 +171,7 @@ class _RoundUpdate:
         reason = f"the check samples bound the gap only by {gap_bound:.2g}"
         if gap_bound <= GAP_TOLERANCE:
             class_fields = self._responses.stack_curvatures()[:, len(CurvatureField) + len(SamplingField) :]
-            if has_enough_rows(class_fields.sum(axis=0)):
+            if not self._state.settings.gate or has_enough_rows(class_fields.sum(axis=0)):
                 self._update_state(accepted=point)
                 return self._finish_at(point, gap_bound)
             reason = "the samples have too few rows of one label for the release gate"

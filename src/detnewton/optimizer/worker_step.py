@@ -28,6 +28,7 @@ from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.quantization import RowReservoir, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
+from detnewton.optimizer.served_sums import ServedSumsCache
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.summaries.gate_noise import ClassSums
 from detnewton.optimizer.summaries.rows import SummarizedRows
@@ -62,6 +63,7 @@ class _Accumulators(NamedTuple):
     hessian_sum: LocalHessianSum | None
     error_sum: SamplingErrorSum | None
     class_sums: ClassSums
+    served_cache: ServedSumsCache
 
 
 class _SliceResult(NamedTuple):
@@ -89,6 +91,7 @@ class WorkerStep:
         self._reference_blob: bytes | None = None
         self._solvers: dict[int, CholeskySolver] = {}
         """Of the estimate from `_model` and `_hessian`, for the last row count."""
+        self._served_cache = ServedSumsCache()
 
     def evaluate(
         self,
@@ -120,7 +123,7 @@ class WorkerStep:
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
         snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count, task.score_center)
         class_sums = ClassSums(task.score_ages if is_check else [])
-        accumulators = _Accumulators(snapshots, RowReservoir(), hessian_sum, error_sum, class_sums)
+        accumulators = _Accumulators(snapshots, RowReservoir(), hessian_sum, error_sum, class_sums, self._served_cache)
         terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, accumulators)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
@@ -244,7 +247,8 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
 
 
 def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulators: _Accumulators) -> _SliceResult:
-    (item, position, owed_indices), (snapshots, reservoir, hessian_sum, error_sum, class_sums) = job, accumulators
+    item, position, owed_indices = job
+    snapshots, reservoir, hessian_sum, error_sum, class_sums, served_cache = accumulators
     rows, decay, seed = item.rows, item.decay, (item.index, position)
     part = scored_part = rows.slices[position]
     if position == 0:
@@ -278,6 +282,9 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         models = [scored[id(point)] for point in (task.base, task.current_point) if point is not None]
         snapshots.add_margins(item.age, decay, item.index, block, models[0].margins, candidates, current, corrections)
         snapshots.add_segments(item.age, item.index, rows, scored_part, models)
+        if current and item.age == 0 and task.snapshot_query:
+            served = served_cache.sum_slice(rows, scored_part, models[-1], current[0], task.score_center)
+            snapshots.add_served_sums(item.index, block, served)
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins

@@ -170,7 +170,7 @@ class ClosedRound:
         self, update: Update, checkpoint: Checkpoint, id_sums: IdSums | None, vectors: dict[str, bytes]
     ) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None
-        review, violations, report = judge_round(
+        review, violations, report, evaluation = judge_round(
             checkpoint.review,
             self.round.state,
             self.inputs.responses,
@@ -180,14 +180,16 @@ class ClosedRound:
             id_sums.field_sums if id_sums else None,
         )
         checkpoint = replace(checkpoint, review=review)
+        state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
         if update.gap_bound is None:
             if update.failure is None:
                 return checkpoint, None
-            return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
-        state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
-        if violations:
+            state, reason = RetrainState.FAILED, update.failure
+        elif violations:
             state, reason = RetrainState.REJECTED, "; ".join(violations)
-        outcome = Outcome(state=state, reason=reason, gate=report, shard_errors=self.shard_errors)
+        outcome = Outcome(
+            state=state, reason=reason, gate=report, shard_errors=self.shard_errors, served_evaluation=evaluation
+        )
         return checkpoint, outcome
 
     def _sum_snapshots(self) -> dict[int, SnapshotTotals]:

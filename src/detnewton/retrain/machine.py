@@ -421,21 +421,20 @@ class RetrainMachine:
             previous=previous.checkpoint.optimizer if previous else None,
             model_feature_names=feature_names,
         )
-        ages = start.spec.snapshot_ages
+        ages, version = start.spec.snapshot_ages, served.model.version if served.model else None
         checkpoint = Checkpoint(
             retrain_id=start.retrain_id,
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
             review=start_review(
-                start.window.catalogs, settings, state.feature_names, encoding, context, served.change, ages
+                start.window.catalogs, settings, state.feature_names, encoding, context, served.change, ages, version
             ),
             attempt=start.attempt,
             encoding=encoding,
-            corrections=served.corrections if settings.gate or settings.holdout_fraction else (),
+            corrections=served.corrections,
         )
-        is_compared = served.model is not None and (settings.gate or settings.holdout_fraction > 0)
-        checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if is_compared else None)
+        checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if served.model else None)
         return Parent.load(encode_value(checkpoint), reference_blob).add_vectors({**vectors, **served.id_files})
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
-from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport
+from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport, ServedEvaluation
 from detnewton.formats.settings import compute_decay
 from detnewton.id_optimizer.field_sums import FieldSums
 from detnewton.optimizer.loss_sums import LossField
@@ -56,6 +56,7 @@ from detnewton.verdicts.segments import (
     check_segments,
     measure_segments,
 )
+from detnewton.verdicts.served_evaluation import evaluate_served_model
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window
 from detnewton.verdicts.traffic import (
     RECENT_SNAPSHOT_COUNT,
@@ -77,6 +78,8 @@ class Judgement(NamedTuple):
     violations: list[str]
     """Why the converged model must not be published."""
     report: GateReport | None = None
+    served_evaluation: ServedEvaluation | None = None
+    """Only in a retrain's last round."""
 
 
 def judge_round(
@@ -105,7 +108,7 @@ def judge_round(
     awaits_scores = len(query.score_ages) > 1 and state.frame is None
     if has_older and review.column_decision is None and update.state.accepted is not None and not awaits_scores:
         review = _Judge(review, update, sum_totals()).judge_loaded_rows()
-    return Judgement(review, [])
+    return Judgement(review, [], served_evaluation=evaluate_served_model(review) if update.failure else None)
 
 
 class _Judge:
@@ -179,7 +182,12 @@ class _Judge:
             ),
         )
         violations = [check.message for check in checks]
-        return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
+        return Judgement(
+            replace(review.discard_sums(), baseline=baseline),
+            violations if settings.gate else [],
+            report,
+            evaluate_served_model(review),
+        )
 
     def _judge_deviation_changes(self) -> list[FailedCheck]:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""

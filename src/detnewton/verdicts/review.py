@@ -13,6 +13,7 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.optimizer.column_modes import ColumnModes, combine_modes
 from detnewton.optimizer.loss_sums import LossSums, combine_losses
 from detnewton.optimizer.responses import Response, get_part_key
+from detnewton.optimizer.served_sums import ServedSums, combine_served_sums
 from detnewton.optimizer.snapshot_sums import (
     ColumnSums,
     ScoreSums,
@@ -89,12 +90,17 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     column_decision: ColumnDecision | None = None
     losses: dict[int, LossSums] = {}
     """By the round of each point that the optimizer may still verify, and by the last round."""
+    served_version: int | None = None
+    """Of the model in service, unless that has another label."""
+    served_sums: ServedSums | None = None
+    """From the round that covered the most rows of the newest snapshot."""
 
     def build_query(self, settings: TrainingSettings) -> SnapshotQuery:
         """Ask for the newest snapshot, and for the older ones that have no verdict."""
+        ungated_ages = [] if self.served_version is None else [0]
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
 
@@ -102,14 +108,16 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
 
     def discard_sums(self) -> "Review":
-        return replace(self, scores={}, columns={}, modes={}, column_decision=None, losses={})
+        return replace(self, scores={}, columns={}, modes={}, column_decision=None, losses={}, served_sums=None)
 
     def add_responses(self, responses: list[Response], round_number: int) -> "Review":
         column_parts = defaultdict(list, {age: [sums] for age, sums in self.columns.items()})
         mode_parts = defaultdict(list, {age: [modes] for age, modes in self.modes.items()})
         score_parts: dict[int, dict[str, list[ScoreSums]]] = defaultdict(lambda: defaultdict(list))
+        served_parts: list[ServedSums] = []
         for response in sorted(responses, key=get_part_key):
             if sums := response.contribution.snapshot_sums:
+                served_parts += [sums.served] if sums.served else []
                 for age, column_sums in sums.columns.items():
                     column_parts[age].append(column_sums)
                 for age, modes in sums.modes.items():
@@ -121,8 +129,10 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             added = RoundScores(round_number, {site: combine_scores(parts) for site, parts in sites.items()})
             # The samples' weight sums vary slightly with the allocation.
             scores[age] = [*(item for item in scores.get(age, ()) if item.weight_sum > 1.02 * added.weight_sum), added]
+        served = filter(None, [combine_served_sums(served_parts) if served_parts else None, self.served_sums])
         return replace(
             self,
+            served_sums=max(served, key=lambda sums: (sums.row_count, not sums.is_estimate), default=None),
             scores=scores,
             columns={age: combine_columns(item) for age, item in column_parts.items()},
             modes={age: combine_modes(item) for age, item in mode_parts.items()},
@@ -149,11 +159,12 @@ def start_review(
     context: ReviewContext,
     input_change: InputChange | None = None,
     snapshot_ages: tuple[int, ...] = (),
+    served_version: int | None = None,
 ) -> Review:
     """`feature_names` are in the optimizer's order."""
     baseline = context.baseline
     if context.is_independent or baseline.label not in (None, settings.label):
-        baseline, input_change = Baseline(), None
+        baseline, input_change, served_version = Baseline(), None, None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
@@ -178,4 +189,5 @@ def start_review(
         failed_check=context.failed_check,
         is_independent=context.is_independent,
         input_change=input_change or InputChange(),
+        served_version=served_version,
     )

@@ -41,6 +41,7 @@ async def _rebuild_retrain(log: VersionLog, entry: Entry) -> Retrain:
         version=entry.version,
         is_input_error=outcome.is_input_error,
         gate=outcome.gate,
+        served_evaluation=outcome.served_evaluation,
         shard_errors=outcome.shard_errors,
     )
     is_withheld = outcome.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)

@@ -68,6 +68,7 @@ def describe_retrain(
         version=attempt.version,
         is_input_error=attempt.is_input_error,
         gate=attempt.gate,
+        served_evaluation=attempt.served_evaluation,
         shard_errors=attempt.shard_errors,
         skipped_snapshots=attempt.files.skipped_snapshots if attempt.files else {},
         settings=reserve_columns(request.settings, set(attempt.reserved_columns)) if has_settings else None,

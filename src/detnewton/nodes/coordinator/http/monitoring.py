@@ -77,6 +77,7 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Cluste
         published_coverage=published.coverage if published else None,
         max_age_seconds=compute_max_age_seconds(config, control, name),
         last_outcome=control.get_model(name).last_outcome,
+        served_evaluation=control.get_model(name).served_evaluation,
     )
 
 
