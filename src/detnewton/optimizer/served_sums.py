@@ -70,28 +70,25 @@ def _sum_slice(
 ) -> ServedSums | None:
     """Return None if no row has a positive weight."""
     block, is_sample = part.block, part.block.sampling_rates is not None
-    labels, weights, held_out = block.labels, block.weights.copy(), block.held_out_rows
+    labels, weights, held_out = block.labels, block.weights, block.held_out_rows
     click_weight = rows.moments.click_weight_sum if is_sample else float(weights @ labels)
     # The kernel's totals are exact. A sample's are exact at its anchor, and more precise than the sums of its rows.
     totals = np.array([sums.loss, sums.residual + click_weight])
     if margins is not sums.margins:
+        margins = np.pad(margins, (0, len(weights) - len(margins)))
         totals = totals - compute_sums(sums.margins, labels, weights)[1:] if is_sample else np.zeros(2)
         totals += compute_sums(margins, labels, weights)[1:]
     totals += compute_sums(margins[held_out], labels[held_out], block.held_out_weights)[1:]
+    class_weights = np.array([weights * (1 - labels), weights * labels])
     if is_sample:
-        exact, sampled = (
-            np.array([max(part.weight_sum - click_weight, 0), click_weight]),
-            np.bincount(labels, weights, 2),
-        )
-        weights *= np.divide(exact, sampled, out=np.zeros(2), where=sampled > 0)[labels]
-    weights[held_out] = block.held_out_weights
-    if not weights.any():
+        for values, total in zip(class_weights, (max(part.weight_sum - click_weight, 0), click_weight), strict=True):
+            values *= total / (values.sum() or 1.0)
+    class_weights[:, held_out] = block.held_out_weights * [1 - labels[held_out], labels[held_out]]
+    if not class_weights.any():
         return None
-    indices, count = SERVED_BINS.find_indices(margins - center), SERVED_BINS.count
-    predicted = weights / (1 + np.exp(np.minimum(-margins, _MAX_FLOAT32_EXPONENT)))
-    histograms = np.append(
-        np.bincount(indices + count * (labels > 0), weights, 2 * count), np.bincount(indices, predicted, count)
-    )
+    indices = SERVED_BINS.find_indices(margins - center)
+    predicted = class_weights.sum(axis=0) / (1 + np.exp(np.minimum(-margins, _MAX_FLOAT32_EXPONENT)))
+    histograms = np.concatenate([np.bincount(indices, row, SERVED_BINS.count) for row in (*class_weights, predicted)])
     weight_sum = part.weight_sum + float(block.held_out_weights.sum())
     log_loss, predicted_rate = (totals / weight_sum).tolist()
     row_count = rows.row_count if is_sample else block.row_count
