@@ -75,7 +75,9 @@ def test_gauges_show_each_models_last_new_snapshot_after_a_failover(start_cluste
         run_retrain(cluster, 1, model=name)
         evaluation = (status := run_retrain(cluster, hour, model=name)).served_evaluation
         assert (status.state, evaluation.is_in_sample) == (expected_state, False)
-        expected |= {(key, name): getattr(evaluation, key) for key in ("log_loss", "normalized_entropy", "auc", "version")}
+        expected |= {
+            (key, name): getattr(evaluation, key) for key in ("log_loss", "normalized_entropy", "auc", "version")
+        }
         expected["calibration_ratio", name] = evaluation.calibration
         for index, item in enumerate(evaluation.calibration_bins):
             expected["bin_predicted_ratio", str(index), name] = item.predicted_rate

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from detnewton.id_optimizer.term_sums import TERM_SUM_COUNT, sum_terms
 from detnewton.ids.keys import mix_bits
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.ids.dictionary import NULL_SLOT
@@ -23,12 +24,16 @@ class FieldSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """Its columns are the fields, and its values are cell hashes."""
     term_sums: np.ndarray
     """The weighted sums of what each field adds to a margin at the round's point, then those of its square."""
+    fitted_terms: np.ndarray
+    served_terms: np.ndarray
+    """`sum_terms` at the round's point, and under the model in service or else zeros."""
 
     def is_well_formed(self, field_count: int) -> bool:
         return (
             self.modes.is_well_formed(field_count)
             and (len(self.modes.entries), len(self.term_sums)) == (3 * field_count, 2 * field_count)
-            and bool(np.isfinite(self.term_sums).all())
+            and len(self.fitted_terms) == len(self.served_terms) == TERM_SUM_COUNT * field_count
+            and all(np.isfinite(sums).all() for sums in (self.term_sums, self.fitted_terms, self.served_terms))
         )
 
     def compute_term_variances(self) -> np.ndarray:
@@ -37,10 +42,15 @@ class FieldSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
 
 
 def combine_field_sums(parts: Sequence[FieldSums]) -> FieldSums:
-    return FieldSums(combine_modes([part.modes for part in parts]), np.sum([part.term_sums for part in parts], axis=0))
+    return FieldSums(
+        combine_modes([part.modes for part in parts]),
+        np.sum([part.term_sums for part in parts], axis=0),
+        np.sum([part.fitted_terms for part in parts], axis=0),
+        np.sum([part.served_terms for part in parts], axis=0),
+    )
 
 
-def sample_fields(slices: Sequence[EvaluatedSlice]) -> FieldSums:
+def sample_fields(slices: Sequence[EvaluatedSlice], term_stride: int) -> FieldSums:
     """`slices` belong to one snapshot, and have positive weight sums. Rows are drawn in proportion to their weights."""
     generator, weight_sums = np.random.default_rng(0), np.array([item.weight_sum for item in slices])
     counts, samples = generator.multinomial(_SAMPLE_ROW_COUNT, weight_sums / weight_sums.sum()), []
@@ -55,7 +65,11 @@ def sample_fields(slices: Sequence[EvaluatedSlice]) -> FieldSums:
         values, value_counts = np.unique(cells, return_counts=True)
         entries[:, field] = field, values[value_counts.argmax()], value_counts.max() / _SAMPLE_ROW_COUNT
     term_sums = weight_sum * np.append(terms.mean(axis=1), np.square(terms).mean(axis=1))
-    return FieldSums(ColumnModes(weight_sum, _SAMPLE_ROW_COUNT, entries.ravel()), term_sums)
+    fitted_terms = np.sum([sum_terms(item, term_stride) for item in slices], axis=0)
+    served_terms = sum((item.current_terms for item in slices), np.zeros_like(fitted_terms))
+    return FieldSums(
+        ColumnModes(weight_sum, _SAMPLE_ROW_COUNT, entries.ravel()), term_sums, fitted_terms, np.asarray(served_terms)
+    )
 
 
 def _evaluate_cells(block: IdBlock, slot_coefficients: np.ndarray) -> list[np.ndarray]:

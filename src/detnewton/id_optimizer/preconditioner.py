@@ -78,6 +78,16 @@ def count_effective_ids(state: IdState, store: VectorStore) -> float:
     return max(state.id_count - state.id_l2 * float(weighted_inverses.sum(dtype=np.float64)) / _FINE_WEIGHT, 0.0)
 
 
+def count_grouped_ids(state: IdState, store: VectorStore, group_sizes: np.ndarray) -> np.ndarray:
+    """Return each field's degrees of freedom. Equal columns act as one id whose penalty is divided by their count."""
+    assert state.preconditioner and state.layout
+    weighted_inverses, counts = store.get_array(state.preconditioner.inverse_pivots_digest), []
+    for field, size in enumerate(group_sizes.tolist()):
+        shares = np.maximum(1 - state.id_l2 / _FINE_WEIGHT * weighted_inverses[state.layout.get_range(field)], 0)
+        counts.append(np.sum(shares / (1 + (size - 1) * shares), dtype=np.float64))
+    return np.array(counts)
+
+
 def compute_basis_penalties(state: IdState) -> np.ndarray:
     """Return the `l2` of each centred and scaled dense column, then 0 for the intercept."""
     assert state.dense.frame

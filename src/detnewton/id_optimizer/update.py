@@ -38,8 +38,6 @@ _CHECKED_BOUND = 30 * ID_GAP_TOLERANCE
 _MIN_PREDICTED_DECREASE = 1e-28
 _MAX_WARM_LOSS_RATIO = 1.5
 """To the loss of the intercept alone."""
-_MAX_OVERCOUNT_SHARE = 1 / 3
-"""Of `count_effective_ids`, which ignores the correlations of unlinked ids. See journal/id-gate.md."""
 
 
 class IdStepRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -255,7 +253,6 @@ class _IdRound:
                 remedy = f"with l2 = 0 a column may separate the labels; raise l2, or {remedy}"
             failure = f"{failure}: {state.progress.obstacle or remedy}"
         decision = Decision(candidate=0 if state.decision.is_accepted else None)
-        id_share = 1 - _count_dense_parameters(state) / max(state.progress.parameter_count, 1.0)
         update = Update(
             state=dense,
             reference=None,
@@ -270,7 +267,7 @@ class _IdRound:
             gap_bound=self._gap_bound,
             scores=dense.accepted.scores if dense.accepted and self._gap_bound is not None else {},
             parameter_count=state.progress.parameter_count,
-            max_overcount_share=_MAX_OVERCOUNT_SHARE * max(id_share, 0.0),
+            id_parameter_count=max(state.progress.parameter_count - _count_dense_parameters(state), 0.0),
         )
         digests = sorted(set(state.list_vector_digests()).difference(self._parent.list_vector_digests()))
         vectors = {digest: self._store.added[digest] for digest in digests}

@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -17,6 +18,7 @@ from detnewton.id_optimizer.key_counting import count_keys
 from detnewton.id_optimizer.row_pass import RowPass, SliceGroup
 from detnewton.id_optimizer.sums import IdSums, add_id_sums
 from detnewton.id_optimizer.task import IdTask
+from detnewton.id_optimizer.term_sums import TERM_SAMPLE_ROW_COUNT, sum_terms
 from detnewton.id_optimizer.vectors import Vectors, VectorStore
 from detnewton.id_optimizer.vocabulary import Vocabulary
 from detnewton.numerics.ids.dictionary import NULL_SLOT, IdDictionary
@@ -38,7 +40,8 @@ class IdWorkerStep:
         self._dense_step, self._thread_count = WorkerStep(worker, site, thread_count), thread_count
         self._cache_key: tuple[object, ...] = ()
         self._slot_indices = WeakKeyDictionary[IdDictionary, np.ndarray]()
-        self._current_sums = WeakKeyDictionary[RowSlice, SliceSums]()
+        self._current_sums = WeakKeyDictionary[RowSlice, tuple[SliceSums, np.ndarray]]()
+        self._term_stride = 1
 
     def evaluate(
         self,
@@ -53,6 +56,8 @@ class IdWorkerStep:
         """`splits` are evaluated in batches. One also ends, and is released, once `needs_memory` of its bytes."""
         chunks, store, totals = iter(splits), VectorStore(vectors), list[IdSums]()
         max_batch_bytes = self._thread_count * max(_MIN_BATCH_BYTES, _BATCH_BYTES_PER_ID * task.id_count)
+        snapshot_count = task.dense.snapshot_query.snapshot_count if task.dense.snapshot_query else 1
+        self._term_stride = math.ceil(row_count / snapshot_count / TERM_SAMPLE_ROW_COUNT)
 
         def take_batch() -> list[WeightedRows]:
             batch, byte_count = [], 0
@@ -69,7 +74,7 @@ class IdWorkerStep:
             else:
                 groups, batch = self._evaluate_splits(task, store, batch)
                 sums = RowPass(task, store, groups, self._thread_count).compute_sums()
-                sums = replace(sums, field_sums=_sample_snapshots(batch, task.list_profiled_ages()))
+                sums = replace(sums, field_sums=_sample_snapshots(batch, task.list_profiled_ages(), self._term_stride))
             totals[:] = [add_id_sums([*totals, sums], self._thread_count)]
             return batch
 
@@ -102,7 +107,8 @@ class IdWorkerStep:
             if current_point is not None:
                 self._evaluate_current(task, store, dictionaries, [p for p in parts if p not in self._current_sums])
                 for part in parts:
-                    views[part].current = current_point, self._current_sums[part]
+                    sums, views[part].current_terms = self._current_sums[part]
+                    views[part].current = current_point, sums
         splits = [dataclasses.replace(split, rows=copy.copy(split.rows)) for split in splits]
         for split in splits:
             split.rows.slices = [views[part] for part in split.rows.slices]
@@ -137,20 +143,21 @@ class IdWorkerStep:
             indices = _index_slots(dictionaries[field], vocabulary.keys[ids])
             return _gather_slots(store.get_array(task.current.coefficients_digest)[ids], indices)
 
-        def evaluate_slice(part: RowSlice) -> SliceSums:
+        def evaluate_slice(part: RowSlice) -> tuple[SliceSums, np.ndarray]:
             assert task.dense.current_point is not None
-            return EvaluatedSlice(part, task.dense.current_point, coefficients).sums
+            evaluated = EvaluatedSlice(part, task.dense.current_point, coefficients)
+            return evaluated.sums, sum_terms(evaluated, self._term_stride)
 
         fields = range(task.field_count if task.current and parts else 0)
         coefficients = list(map_in_threads(load_field, fields, self._thread_count))
         self._current_sums.update(zip(parts, map_in_threads(evaluate_slice, parts, self._thread_count), strict=True))
 
 
-def _sample_snapshots(evaluated_splits: list[WeightedRows], ages: list[int]) -> dict[int, FieldSums]:
+def _sample_snapshots(evaluated_splits: list[WeightedRows], ages: list[int], term_stride: int) -> dict[int, FieldSums]:
     slices = defaultdict[int, list[EvaluatedSlice]](list)
     for split in evaluated_splits:
         slices[split.age] += (cast(EvaluatedSlice, part) for part in split.rows.slices if part.weight_sum > 0)
-    return {age: sample_fields(slices[age]) for age in ages if slices[age]}
+    return {age: sample_fields(slices[age], term_stride) for age in ages if slices[age]}
 
 
 def _index_slots(dictionary: IdDictionary, keys: np.ndarray) -> np.ndarray:

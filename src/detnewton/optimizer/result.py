@@ -20,8 +20,8 @@ class Convergence(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     scores: dict[str, np.ndarray] = {}
     parameter_count: float = 0.0
     """The effective number, after the penalty's shrinkage."""
-    max_overcount_share: float = 0.0
-    """The share of `parameter_count` that may be spurious, if it comes from an approximate Hessian."""
+    id_parameter_count: float = 0.0
+    """The part of `parameter_count` that is due to ids."""
     standard_errors: np.ndarray | None = None
     is_sampled: bool = False
     """The bound rests on the check samples of summaries."""

@@ -10,7 +10,7 @@ from detnewton.errors import MissingClassError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
-from detnewton.id_optimizer.result import compute_field_penalties
+from detnewton.id_optimizer.result import describe_field_fits
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import Vectors
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
@@ -170,14 +170,16 @@ class ClosedRound:
         self, update: Update, checkpoint: Checkpoint, id_sums: IdSums | None, vectors: dict[str, bytes]
     ) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None
+        field_fits = None
+        if checkpoint.ids and id_sums and update.gap_bound is not None:
+            field_fits = describe_field_fits(checkpoint.ids, vectors, id_sums.field_sums)
         review, violations, report, evaluation = judge_round(
             checkpoint.review,
             self.round.state,
             self.inputs.responses,
             update,
             self._sum_snapshots,
-            compute_field_penalties(ids, vectors) if (ids := checkpoint.ids) and update.gap_bound is not None else None,
-            id_sums.field_sums if id_sums else None,
+            field_fits,
         )
         checkpoint = replace(checkpoint, review=review)
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"

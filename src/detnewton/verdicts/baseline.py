@@ -64,6 +64,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """See `accept_profiles`."""
     id_profiles: NamedTable | None = None
     """The same for the id fields."""
+    id_gains: NamedTable | None = None
+    """See `accept_fields`."""
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))

@@ -41,10 +41,14 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
         )
     message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
     message += "; most of its clicks are duplicate rows" * comparison.has_duplicates
-    if inputs.omitted_columns:
-        column, *others = inputs.omitted_columns
+    if omitted_columns := [name for name in inputs.omitted_columns if name not in inputs.changed_roles]:
+        column, *others = omitted_columns
         message += f"; the settings omit its column {column!r}" + f" and {len(others)} more" * bool(others)
-    elif not inputs.adds_offset and comparison.bound_worth() > max_increase:
+    if inputs.changed_roles:
+        column, *others = inputs.changed_roles
+        message += f"; its column {column!r} has become {inputs.changed_roles[column]}"
+        message += f", and {len(others)} more have another type" * bool(others)
+    if not (inputs.omitted_columns or inputs.adds_offset) and comparison.bound_worth() > max_increase:
         message += "; categories that it uses have too few rows for coefficients of their own"
     return FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)
 

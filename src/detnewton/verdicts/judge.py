@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from detnewton.errors import MissingClassError
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport, ServedEvaluation
 from detnewton.formats.settings import compute_decay
-from detnewton.id_optimizer.field_sums import FieldSums
+from detnewton.id_optimizer.result import FieldFits
 from detnewton.optimizer.loss_sums import LossField
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.responses import Response
@@ -41,6 +41,7 @@ from detnewton.verdicts.default_values import (
     get_accepted_means,
 )
 from detnewton.verdicts.gate import build_report, check_loss
+from detnewton.verdicts.id_information import accept_fields, check_fields, measure_fields
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
 from detnewton.verdicts.loss_check import LossComparison
@@ -88,18 +89,23 @@ def judge_round(
     responses: list[Response],
     update: Update,
     sum_totals: Callable[[], dict[int, SnapshotTotals]],
-    field_penalties: dict[str, float] | None = None,
-    field_sums: dict[int, FieldSums] | None = None,
+    field_fits: FieldFits | None = None,
 ) -> Judgement:
     """`update` follows from `state` and `responses`. Raise `UnfitSnapshotsError` if an older snapshot is unfit.
 
-    `sum_totals` is called only once every included split is loaded. `field_penalties` and `field_sums` are for ids.
+    `sum_totals` is called only once every included split is loaded. `field_fits` is for a converged id model.
     """
     if state.frame is None:  # A starting round asks every split for its column sums again.
         review = review.discard_sums()
     review = review.add_responses(responses, update.state.round_count).add_losses(responses, update)
+    if field_fits:
+        dense_count, id_count = (
+            update.parameter_count - update.id_parameter_count,
+            float(field_fits.grouped_counts.sum()),
+        )
+        update = replace(update, parameter_count=dense_count + id_count, id_parameter_count=id_count)
     if update.gap_bound is not None:
-        return _Judge(review, update, sum_totals()).judge_optimum(field_penalties or {}, field_sums or {})
+        return _Judge(review, update, sum_totals()).judge_optimum(field_fits)
     query = review.build_query(state.settings)
     has_older = len(query.score_ages) > 1 or bool(query.column_ages)
     if has_older and update.failure is not None and update.state.accepted is not None:
@@ -132,10 +138,11 @@ class _Judge:
         if self._update.state.current_point is not None:
             self._skip_unaccepted_snapshots(self._list_unaccepted_ages(), f"its window has {failure}")
 
-    def judge_optimum(self, field_penalties: dict[str, float], field_sums: dict[int, FieldSums]) -> Judgement:
+    def judge_optimum(self, field_fits: FieldFits | None) -> Judgement:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
         review, baseline, settings = self._review, self._baseline, self._settings
-        id_checks, id_profiles = self._judge_id_fields(field_penalties, field_sums)
+        id_checks, id_profiles = self._judge_id_fields(field_fits) if field_fits else ([], baseline.id_profiles)
+        information_checks, id_gains = self._judge_id_information(field_fits) if field_fits else ([], None)
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         newest = observations[0].summarize_traffic()
@@ -144,7 +151,7 @@ class _Judge:
         if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
             newest = replace(newest, information=None, offset=None)
         checks += filter(None, [self._columns.failed_check or review.failed_check, *self._columns.value_checks])
-        checks += id_checks
+        checks = checks + id_checks or information_checks
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
         comparison = self._comparison
@@ -168,7 +175,8 @@ class _Judge:
             baseline,
             segments=segments if settings.gate else None,
             profiles=older_profiles or self._columns.profiles,
-            id_profiles=id_profiles,
+            id_profiles=id_profiles if settings.gate else baseline.id_profiles,
+            id_gains=id_gains if settings.gate else baseline.id_gains,
             traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -256,7 +264,7 @@ class _Judge:
             window=window,
             score_center=compute_score_center(state.moments),
             parameter_count=update.parameter_count,
-            max_overcount_share=update.max_overcount_share,
+            id_parameter_count=update.id_parameter_count,
             served=served,
             shared_ages={age for age, key in enumerate(self._review.keys) if key in served_keys},
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
@@ -390,20 +398,32 @@ class _Judge:
                 checks.append(check)
         return checks
 
-    def _judge_id_fields(
-        self, field_penalties: dict[str, float], field_sums: dict[int, FieldSums]
-    ) -> tuple[list[FailedCheck], NamedTable | None]:
+    def _judge_id_fields(self, fits: FieldFits) -> tuple[list[FailedCheck], NamedTable | None]:
         """Return the newest snapshot's default values, and the next `Baseline.id_profiles`."""
         table, moments = self._baseline.id_profiles, self._update.state.moments
         assert moments is not None
         click_rate = moments.click_weight_sum / moments.weight_sum
         profiles = {
-            age: build_id_profiles(field_sums[age], field_penalties, click_rate)
-            for age in self._list_fit_ages(field_sums)
+            age: build_id_profiles(fits.sums[age], dict(zip(fits.names, fits.penalties, strict=True)), click_rate)
+            for age in self._list_fit_ages(fits.sums)
         }
         checks = self._judge_default_values(profiles, table, None)
         for age in self._list_fit_ages(profiles):
             table = accept_profiles(profiles[age], table)
+        return checks, table
+
+    def _judge_id_information(self, fits: FieldFits) -> tuple[list[FailedCheck], NamedTable | None]:
+        """Add the verdicts of the older snapshots. Return the newest one's check, and the next `Baseline.id_gains`."""
+        table, checks = self._baseline.id_gains, list[FailedCheck]()
+        if self._comparison is None:
+            return checks, table
+        for age in self._list_fit_ages(fits.sums):
+            fields = measure_fields(fits.sums[age], fits, self._comparison.window)
+            check = check_fields(fields, self._baseline.id_gains, self._settings.gate_max_loss_increase)
+            if age == 0:
+                table, checks = accept_fields(fields), [check] if check else []
+            elif check:
+                self._add_verdict(age, check.message, depends_on_columns=True)
         return checks, table
 
     def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:

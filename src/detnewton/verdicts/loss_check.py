@@ -23,6 +23,8 @@ _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
+_MAX_OVERCOUNT_SHARE = 1 / 3
+"""Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/id-gate.md."""
 
 
 class LossChange(NamedTuple):
@@ -41,7 +43,7 @@ class LossComparison:
     window: Losses
     score_center: float
     parameter_count: float
-    max_overcount_share: float = 0.0
+    id_parameter_count: float = 0.0
     """See `Convergence`."""
     served: ServedFit
     shared_ages: Collection[int]
@@ -110,6 +112,8 @@ class LossComparison:
         predicted += omitted
         omission_noise = min(omitted, margin / _DEVIATION_COUNT)
         predicted -= min(count_noise / current_loss + omission_noise, MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
+        if underfitting := self._bound_underfitting() / current_loss:
+            predicted = max(predicted, min(self._measure_change(window, current_loss), underfitting))
         predicted += extrapolation / current_loss
         lower_bound = self._compute_lower_bound(window, current_loss)
         upper_bound = (1 + measured + margin) * intercept_ratio - 1
@@ -135,11 +139,24 @@ class LossComparison:
         return self._compute_lower_bound(losses, self._estimate_current_loss(parts, losses))
 
     def _compute_lower_bound(self, losses: Losses, current_loss: float) -> float:
+        return self._measure_change(losses, current_loss) - self._compute_margin(losses, current_loss)
+
+    def _measure_change(self, losses: Losses, current_loss: float) -> float:
         """An overcount of the parameters cancels as far as `current_loss` includes optimism too."""
         assert losses.current is not None
-        overestimate = self.max_overcount_share * max(0.0, self.optimism - (current_loss - losses.current))
-        measured = (losses.candidate + self.optimism - overestimate) / current_loss - 1
-        return measured - self._compute_margin(losses, current_loss)
+        overcount_share = _MAX_OVERCOUNT_SHARE * self.id_parameter_count / max(self.parameter_count, 1.0)
+        overestimate = overcount_share * max(0.0, self.optimism - (current_loss - losses.current))
+        return (losses.candidate + self.optimism - overestimate) / current_loss - 1
+
+    def _bound_underfitting(self) -> float:
+        """Return the loss that the candidate may add because it has fewer rows, and so shrinks or lacks ids.
+
+        The optimisms miss it: such an id is no parameter. The limit is the Jeffreys divergence of the two models times
+        the missing share of the volume, since a coefficient shrinks at most in proportion to its rows.
+        """
+        if not self.id_parameter_count or self.volume_ratio >= 1:
+            return 0.0
+        return (1 - self.volume_ratio) * float(self.sums.divergences.sum()) / self._weight_sum
 
     def bound_worth(self) -> float:
         """Return the relative increase of the log-loss of the model in service if it had only the candidate's inputs.

@@ -23,6 +23,8 @@ class InputChange(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 
     omitted_columns: list[str] = []
     """The files have them, but the settings do not select them, or select them as another type."""
+    changed_roles: dict[str, str] = {}
+    """What each of `omitted_columns` that the settings select as another type has become."""
     absent_columns: list[str] = []
     """They have left the files, so their training means replace them."""
     has_unknown_mean: bool = False
@@ -95,7 +97,10 @@ def build_served_model(
     projected = msgspec.structs.replace(
         template, coefficients=match_coefficients(matched, encoding), intercept=intercept
     )
+    roles = {field.name: "an id field" for field in encoding.id_fields or ()}
+    roles |= {name: "numeric" if column.categories is None else "categorical" for name, column in columns.items()}
     change = InputChange(
+        changed_roles={name: roles[name] for name in sorted(omitted) if name in roles},
         omitted_columns=sorted(set(omitted) - {offset}),
         absent_columns=sorted(absent),
         has_unknown_mean=has_unknown_mean,

@@ -34,6 +34,8 @@ class EvaluatedSlice(RowSlice):
         self.sums = SliceSums(sums[-1], sums[-2], sums[features] * block.units, margins)
         self.current: tuple[np.ndarray | None, SliceSums] = None, self.sums
         """The dense point of the model in service, and that model's sums."""
+        self.current_terms: np.ndarray | float = 0.0
+        """`sum_terms` under the model in service."""
 
     def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         """The two models' dense points may be equal, so that of the model in service is recognized by identity."""
