@@ -297,7 +297,7 @@ def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) ->
     weight_sum = float(weights.sum())
     statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
     squares = weights**2
-    squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
+    squared_weight_sums = float(squares @ (1 - labels) ** 2), float(squares @ labels**2)
     regression = _sum_offset_regression(weights / weight_sum, labels, margins, offsets)
     offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
     offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum
@@ -321,13 +321,13 @@ def _sum_magnitudes(rows: SplitRows) -> np.ndarray:
     stride = math.ceil(rows.row_count / np.clip(_SAMPLED_CELL_COUNT // max(feature_count, 1), 64, 2048))
     blocks, sums = [part.block for part in rows.slices], np.zeros((3, feature_count))
     for block in blocks:
-        tile_indices, row_indices = np.divmod(stride * np.flatnonzero(block.weights[::stride]), block.tiles.shape[2])
-        sums += _sum_logarithms(block.tiles[tile_indices, :feature_count, row_indices], block.shifts, block.units)
+        cells = block.get_cells(stride * np.flatnonzero(block.weights[::stride]))
+        sums += _sum_logarithms(cells, block.shifts, block.units)
     is_sparse = (sums[0] < _MIN_NONZERO_CELL_COUNT) & (rows.moments.minima < rows.moments.maxima) & (stride > 1)
-    for column in np.flatnonzero(is_sparse):
+    for column in np.flatnonzero(is_sparse).tolist():
         sums[:, column] = 0
         for block in blocks:
-            cells = block.tiles[:, column].ravel()
+            cells = block.get_column(column)
             cells = cells[(block.weights > 0) & ((cells != 0) | (block.shifts[column] != 0))]
             sums[:, column] += _sum_logarithms(cells, block.shifts[column], block.units[column])
             if sums[0, column] >= _MIN_NONZERO_CELL_COUNT:
