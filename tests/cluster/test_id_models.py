@@ -123,10 +123,7 @@ def test_gate_publishes_rare_ids_and_rejects_default_values_of_id_fields(tmp_pat
     assert run_audit(cluster.state_directory)["replayed_count"] == last.version
 
 
-@pytest.mark.parametrize(
-    "tag_count",
-    [8, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="ids that always co-occur are overcounted"))],
-)
+@pytest.mark.parametrize("tag_count", [8, 40])
 def test_gate_publishes_a_healthy_hour_with_correlated_ids(tag_count, tmp_path, start_cluster):
     for hour in (1, 2):
         columns, _ = build_columns(hour, 80_000)
@@ -148,5 +145,8 @@ def test_gate_scores_a_categorical_column_that_has_become_an_id_field(data_direc
     margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
 
     status = run_retrain(client, 2, "rejected", id_l2=0.1, **IDS)
+    swapped = run_retrain(client, 2, "rejected", l2=1, categorical=["ad", "page"])
 
+    assert status.reason.endswith("in service; its column 'ad' has become an id field")
+    assert swapped.reason.endswith("in service; its column 'page' has become categorical")
     assert status.gate.overall.current.log_loss == pytest.approx(np.logaddexp(0, margins).mean(), rel=1e-4)

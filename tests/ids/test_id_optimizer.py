@@ -272,6 +272,10 @@ def test_the_gain_of_a_field_is_the_rise_of_the_loss_without_it():
     objective, reduced = ExplicitObjective(BASE, id_l2), fit._replace(ids=fit.ids | {"item": (keys, 0 * coefficients)})
     loss, reduced_loss = (objective.compute_loss(objective.convert_fit(item)) for item in (fit, reduced))
     terms = np.bincount(keys.astype(int), coefficients)[BASE.fields["item"]]
-    sums = FieldSums(ColumnModes(1.0, ROW_COUNT, np.array([0, 1, 0.1])), np.array([terms.mean(), (terms**2).mean()]))
+    sums = FieldSums(
+        ColumnModes(1.0, ROW_COUNT, np.array([0, 1, 0.1])),
+        np.array([terms.mean(), (terms**2).mean()]),
+        *np.zeros((2, 0)),
+    )
     profiles = build_id_profiles(sums, {"item": id_l2 / 2 * coefficients @ coefficients}, BASE.labels.mean())
     assert profiles.gains[0] * compute_entropy(BASE.labels.mean()) == pytest.approx(reduced_loss - loss, rel=0.1)

@@ -103,7 +103,6 @@ def test_summaries_give_estimates_without_another_read(start_cluster, tmp_path):
     status = run_retrain(cluster, 1)
 
     expected = compute_expected_metrics(labels, model.predict_proba(columns))
-    print(expected, status.served_evaluation)
     assert status.served_evaluation.is_estimate
     assert status.served_evaluation.auc == pytest.approx(expected.pop("auc"), abs=0.01)
     assert {name: getattr(status.served_evaluation, name) for name in expected} == pytest.approx(expected, rel=1e-3)

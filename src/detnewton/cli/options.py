@@ -200,6 +200,11 @@ def add_optimizer_options(parser: argparse.ArgumentParser, *, has_penalties: boo
         "--half-life", type=float, metavar="N", help="halve a snapshot's weight for every N snapshots of age"
     )
     group.add_argument(
+        "--label-marker",
+        metavar="FILE",
+        help="for labels that arrive late: use only snapshots that have this file, such as _LABELS_FINAL",
+    )
+    group.add_argument(
         "--curvature",
         choices=[curvature.value for curvature in Curvature],
         help="how steps are computed (default: auto); the choices after pooled are baselines for benchmarks",

@@ -127,6 +127,8 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     """The number of consecutive snapshots to train on."""
     half_life: Annotated[float, Meta(gt=0)] | None = None
     """A snapshot's weight halves with every `half_life` snapshots of age."""
+    label_marker: str | UnsetType = UNSET
+    """The file that declares a snapshot's labels final. It replaces every other marker."""
     curvature: Curvature = Curvature.AUTO
     max_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
     minimum_coverage: Annotated[float, Meta(ge=MINIMUM_COVERAGE, le=1)] = MINIMUM_COVERAGE
@@ -148,6 +150,11 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
         for name, value in (("l2", self.l2), ("l1", self.l1), ("id_l2", self.id_l2 or 0.0)):
             if not math.isfinite(value):
                 raise ValueError(f"{name} must be finite, got {value}")
+        if self.label_marker is not UNSET and not re.fullmatch(r"_[A-Za-z0-9_-]{1,63}", self.label_marker):
+            raise ValueError(
+                "label_marker must be '_' followed by 1 to 63 letters, digits, '_' or '-', so that no listing takes "
+                f"the file for data, got {self.label_marker!r}"
+            )
         if (self.ids or self.cross or self.bucket) and (conflict := self.describe_id_conflict()):
             raise ValueError(conflict)
 

@@ -139,7 +139,7 @@ class WindowLister:
         )
         known_names = [request.snapshot.name, *files.window_keys] if files else []
         errors = []
-        for marker in request.markers:
+        for marker in [request.settings.label_marker] if request.settings.label_marker else request.markers:
             try:
                 listing = await self._list_window(state, request, verdicts, known_names, marker, trusts_cache)
                 break

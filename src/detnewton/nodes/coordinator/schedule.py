@@ -6,6 +6,8 @@ import math
 import time
 from functools import partial
 
+from msgspec.structs import replace
+
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control import schedule
 from detnewton.control.commands import PreloadSnapshot
@@ -72,6 +74,7 @@ class ScheduleRunner:
 
     async def run_step(self, settings: ScheduleSettings, now: float) -> None:
         term, name, next_due_time = self._term, self._model_name, compute_due_time(settings, now, 1)
+        settings = replace(settings, marker=term.config.get_training(name).label_marker or settings.marker)
         try:
             if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
                 await self._discover_snapshot(settings, now)

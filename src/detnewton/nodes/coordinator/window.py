@@ -88,6 +88,10 @@ def list_window(
         return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
 
     if config.trust_listing:
+        if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):
+            raise InputError(
+                f"snapshot {spec.snapshot!r} has no {marker} file (label_marker), so its labels are not final"
+            )
         newest = inspector.list_snapshot(spec.snapshot)
     elif not spec.manifest and is_unchanged(spec.snapshot):
         newest = cached_snapshots[spec.snapshot]
