@@ -35,6 +35,9 @@ SCENARIOS = [
     "abcde: drop e, drop d",
     "abcd: drop d, evict c",
     "abcde: evict e, drop e",
+    "abc: evict c, drop c, add d",
+    "abc: add d, evict c",
+    "abc: add d, admit c",
 ]
 
 
@@ -66,13 +69,15 @@ def build_log(scenario):
         entries.append(Entry(kind, names, voters | ({next(ids): added} if added else {})))
 
     for action, name in map(str.split, events.split(", ")):
-        if action in ("add", "drop"):
+        if action in ("add", "drop", "unlist"):
             if action == "add":
                 append_entry("voters")  # The barrier. It precedes a removal too, where the model does not need it.
             names = names + name if action == "add" else names.replace(name, "")
             append_entry("replicas")
+        if action == "unlist":  # The first step of "drop": the replica's member remains a voter.
+            continue
         if action != "add":
-            if len(entries[-1].voter_urls) < len(names):
+            if len(entries[-1].voter_urls) < len(names) | 1:
                 append_entry("voters", build_placeholder_url(len(entries)))
             append_entry("voters", removed=(name, build_eviction_url(name)))
         if action in ("evict", "drop"):
@@ -82,6 +87,8 @@ def build_log(scenario):
             append_entry("voters")  # Adds the learner.
             append_entry("voters", name)
             members[max(entries[-1].voter_urls)] = (name, len(entries) - 2)
+        if len(entries[-1].voter_urls) > len(names):
+            append_entry("voters", removed=list(map(build_placeholder_url, range(len(entries)))))
         append_entry("write")
     return entries, members
 
@@ -96,16 +103,25 @@ def generate_subsets(items, max_size=None):
 
 
 class MembershipModel:
-    def __init__(self, scenario, checks_configuration=True, defers_writes=True, awaits_retirement=True):
+    def __init__(
+        self,
+        scenario,
+        checks_configuration=True,
+        defers_writes=True,
+        awaits_retirement=True,
+        counts_removed_member=True,
+    ):
         """Each option is a precaution of the product outside the plan.
 
         `checks_configuration`: a replica reports no eviction if its configuration names a replica that its disk lacks.
         `defers_writes`: no write is confirmed between the removal of an evicted member and the next membership change.
         `awaits_retirement`: a removed replica's member has stopped before the next replica is removed.
+        `counts_removed_member`: the plan counts a removed replica's member until that replica reports it as stopped.
         """
         self.entries, self.members = build_log(scenario)
         self.names = sorted({name for name, _ in self.members.values()})
         self.awaits_retirement = awaits_retirement
+        self.counts_removed_member = counts_removed_member
         self.checks_configuration = checks_configuration
         self.decide_start = functools.lru_cache(2**18)(self.decide_start)
         self.list_quorum_voters = functools.cache(self.list_quorum_voters)
@@ -187,9 +203,15 @@ class MembershipModel:
 
     def decide_start(self, name, view, configured_names):
         """Return the disk from which the member starts, if it does. It plans with the newest replica set in `view`."""
-        names = self.entries[max(0, *(disk.commit_index for _, disk, _ in view))].names
+        index = max(0, *(disk.commit_index for _, disk, _ in view))
+        names = self.entries[index].names
+        former_names = next((entry.names for entry in reversed(self.entries[:index]) if entry.names != names), names)
+        stopped_names = {other for other, _, is_starting in view if not is_starting}
+        has_removed_member = self.counts_removed_member and bool(set(former_names) - set(names) - stopped_names)
         reports = {item[0]: self.build_report(*item, configured_names) for item in view if item[0] in names}
-        if name not in names or not isinstance(plan := plan_start(name, names, reports), Resume):
+        if name not in names or not isinstance(
+            plan := plan_start(name, names, reports, (), has_removed_member), Resume
+        ):
             return None
         return DiskState(plan.empty_log.member_id) if plan.empty_log else next(i[1] for i in view if i[0] == name)
 

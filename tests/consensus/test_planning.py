@@ -49,7 +49,20 @@ def test_no_restart_around_an_eviction_and_a_readmission_loses_a_write():
     assert list_violation_kinds("abc: evict c, admit c, evict c") == set()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/replica-set-changes.md: a restart during a change can need an operator")
+@pytest.mark.parametrize("scenario", ["abcd: drop d", "abcde: drop e"])
+def test_no_restart_during_a_removal_loses_a_write_or_needs_an_operator(scenario):
+    assert check_scenario(scenario)[1] == []
+
+
+def test_no_restart_of_four_voters_loses_a_write_or_needs_an_operator():
+    assert list_violation_kinds("abc: add d") <= {"delayed"}
+
+
+def test_model_finds_the_loss_if_a_replica_rejoins_before_a_removed_member_has_left():
+    assert "unsafe" in list_violation_kinds("abcd: unlist d, admit c")
+
+
+@pytest.mark.xfail(strict=True, reason="two logs that precede the fourth promotion are a quorum of three voters")
 def test_no_restart_during_a_change_of_the_replica_set_needs_an_operator():
     _, violations = check_scenario("abc: add d")
     assert not [violation for violation in violations if violation.startswith(("stuck", "interrupted"))]

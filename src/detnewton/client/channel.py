@@ -1,6 +1,7 @@
 """Monotonic reads of one model channel."""
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -40,8 +41,8 @@ class ChannelReader:
         allows_unconfirmed: bool = False,
         cache: ModelCache | None = None,
     ) -> None:
-        self.is_confirmed = False
-        """Whether a replica with a quorum has answered the last read."""
+        self._confirmation_deadline = -math.inf
+        """The monotonic time at which `is_confirmed` becomes False."""
         self._allows_unconfirmed = allows_unconfirmed
         self._cache = cache
         self._pool = pool
@@ -49,6 +50,19 @@ class ChannelReader:
         self._path = f"/v1/models/{name}"
         self._lock = threading.Lock()
         self._newest: _CachedModel | None = None
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether a replica with a quorum answered the last read, and no failover since has outlasted one request."""
+        return time.monotonic() < self._confirmation_deadline
+
+    @is_confirmed.setter
+    def is_confirmed(self, is_confirmed: bool) -> None:
+        self._confirmation_deadline = math.inf if is_confirmed else -math.inf
+
+    def _limit_confirmation(self) -> None:
+        deadline = time.monotonic() + self._pool.request_timeout_seconds
+        self._confirmation_deadline = min(self._confirmation_deadline, deadline)
 
     def get_seen_version(self) -> int:
         return self._newest.model.version if self._newest else 0
@@ -69,9 +83,9 @@ class ChannelReader:
         read = partial(self._pool.read, self._path, query, is_stale=lambda response: response.status in stale_statuses)
         return self._record_response(self._track_confirmation(read))
 
-    def _track_confirmation(self, send_request: Callable[[], HttpResponse]) -> HttpResponse:
+    def _track_confirmation(self, send_request: Callable[..., HttpResponse]) -> HttpResponse:
         try:
-            response = send_request()
+            response = send_request(report_failure=self._limit_confirmation)
         except UnavailableError:
             self.is_confirmed = False
             raise

@@ -110,7 +110,10 @@ class Client:
         return self._channels["published"].get_age_seconds()
 
     def is_model_confirmed(self) -> bool:
-        """Return whether a replica with a quorum answered the last read of the published model. Sends no request."""
+        """Return whether a replica with a quorum answered the last read of the published model. Sends no request.
+
+        It becomes False `request_timeout_seconds` after a replica fails a read or a poll, unless another has answered.
+        """
         return self._channels["published"].is_confirmed
 
     def list_versions(

@@ -73,7 +73,7 @@ class ReplicaPool:
     def __init__(self, endpoints: list[Endpoint], timeout_seconds: float, request_timeout_seconds: float) -> None:
         self._endpoints = endpoints
         self._timeout_seconds = timeout_seconds
-        self._request_timeout_seconds = request_timeout_seconds
+        self.request_timeout_seconds = request_timeout_seconds
         self._request_order = _EndpointOrder(endpoints)
         self._poll_order = _EndpointOrder(_RANDOM.sample(endpoints, len(endpoints)))
         self._heartbeat_seconds: dict[Endpoint, float] = {}
@@ -88,8 +88,12 @@ class ReplicaPool:
         *,
         wait_seconds: float = 0.0,
         is_stale: Callable[[HttpResponse], bool] = lambda response: False,
+        report_failure: Callable[[], None] = lambda: None,
     ) -> HttpResponse:
-        """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer."""
+        """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer.
+
+        `report_failure` is called whenever one replica has failed.
+        """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_deadline = time.monotonic() + wait_seconds
 
@@ -98,9 +102,11 @@ class ReplicaPool:
             if wait_seconds:
                 parameters["wait"] = f"{remaining_seconds:.3f}"
             target = f"{path}?{urlencode(parameters)}" if parameters else path
-            return self._send_request(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
+            return self._send_request(endpoint, "GET", target, None, self.request_timeout_seconds + remaining_seconds)
 
-        return self._fail_over(self._request_order, send_read, is_stale, wait_seconds + self._timeout_seconds)
+        return self._fail_over(
+            self._request_order, send_read, is_stale, wait_seconds + self._timeout_seconds, report_failure
+        )
 
     def iterate_responses(self, path: str, query: Mapping[str, object]) -> Iterator[HttpResponse]:
         """GET `path` once from each replica, and yield the responses as they arrive.
@@ -112,7 +118,7 @@ class ReplicaPool:
 
         def start_read(endpoint: Endpoint) -> Future[HttpResponse]:
             return self._start_request(
-                endpoint, "GET", f"{path}?{urlencode(query)}", None, self._request_timeout_seconds
+                endpoint, "GET", f"{path}?{urlencode(query)}", None, self.request_timeout_seconds
             )
 
         requests = {start_read(first): first}
@@ -133,7 +139,9 @@ class ReplicaPool:
         if sum(map(_is_untrusted, failures)) == len(self._endpoints):
             raise _build_certificate_error(map(str, failures))
 
-    def poll(self, path: str, query: Mapping[str, object], max_wait_seconds: float) -> HttpResponse:
+    def poll(
+        self, path: str, query: Mapping[str, object], max_wait_seconds: float, report_failure: Callable[[], None]
+    ) -> HttpResponse:
         """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
 
         Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
@@ -151,8 +159,8 @@ class ReplicaPool:
                 "GET",
                 f"{path}?{urlencode({**query, 'wait': f'{wait_seconds:.3f}'})}",
                 None,
-                connect_seconds=self._request_timeout_seconds,
-                response_seconds=self._request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
+                connect_seconds=self.request_timeout_seconds,
+                response_seconds=self.request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
                 headers={"Connection": HEARTBEAT_OPTION},
             )
             if interval := response.headers[HEARTBEAT_HEADER]:
@@ -166,11 +174,12 @@ class ReplicaPool:
                 response = send_poll(endpoint, heartbeat_seconds)
             if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                 response = None
+                report_failure()
                 self._release_endpoint(endpoint)
                 order.demote_endpoint(endpoint)
         if response is None:
             timeout_seconds = min(max_wait_seconds, SHORT_POLL_SECONDS) + self._timeout_seconds
-            response = self._fail_over(order, send_poll, lambda response: False, timeout_seconds)
+            response = self._fail_over(order, send_poll, lambda response: False, timeout_seconds, report_failure)
         # Once for each epoch, because the leader may be the only replica that this client can reach.
         if (epoch := response.headers[EPOCH_HEADER]) not in (None, self._avoided_epoch):
             self._avoided_epoch = epoch
@@ -183,7 +192,7 @@ class ReplicaPool:
         """GET a large file from the replica of the polls. An `OSError` from `check_response` moves on to the next."""
 
         def send_download(endpoint: Endpoint) -> HttpResponse:
-            check_response(response := self._send_request(endpoint, "GET", path, None, self._request_timeout_seconds))
+            check_response(response := self._send_request(endpoint, "GET", path, None, self.request_timeout_seconds))
             return response
 
         return self._fail_over(self._poll_order, send_download, lambda response: False, self._timeout_seconds)
@@ -209,7 +218,7 @@ class ReplicaPool:
 
         def send_write(endpoint: Endpoint) -> HttpResponse:
             nonlocal revision
-            probe = self._send_request(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
+            probe = self._send_request(endpoint, "GET", "/readyz", None, self.request_timeout_seconds)
             if probe.status != HTTPStatus.OK:
                 return probe
             if revision is None:
@@ -227,14 +236,14 @@ class ReplicaPool:
         """
         responses: list[Future[HttpResponse]] = []
         start_time = time.monotonic()
-        interval_seconds = max(self._timeout_seconds / WRITE_COPY_COUNT, self._request_timeout_seconds)
+        interval_seconds = max(self._timeout_seconds / WRITE_COPY_COUNT, self.request_timeout_seconds)
 
         while True:
             if len(responses) < min(WRITE_COPY_COUNT, 1 + (time.monotonic() - start_time) // interval_seconds):
                 responses.append(self._start_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
             if wait(responses, PROBE_INTERVAL_SECONDS, FIRST_COMPLETED).done:
                 return next(filter(Future.done, responses)).result()
-            self._send_request(endpoint, "GET", "/healthz", None, self._request_timeout_seconds)
+            self._send_request(endpoint, "GET", "/healthz", None, self.request_timeout_seconds)
 
     def _start_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
@@ -254,7 +263,7 @@ class ReplicaPool:
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
     ) -> HttpResponse:
         return endpoint.send_request(
-            method, target, body, connect_seconds=self._request_timeout_seconds, response_seconds=response_seconds
+            method, target, body, connect_seconds=self.request_timeout_seconds, response_seconds=response_seconds
         )
 
     def _fail_over(
@@ -263,6 +272,7 @@ class ReplicaPool:
         send: Callable[[Endpoint], HttpResponse],
         is_stale: Callable[[HttpResponse], bool],
         timeout_seconds: float,
+        report_failure: Callable[[], None] = lambda: None,
     ) -> HttpResponse:
         """Try every replica at least once, and repeat until `timeout_seconds` have passed."""
         deadline = time.monotonic() + timeout_seconds
@@ -275,6 +285,7 @@ class ReplicaPool:
                 except (OSError, http.client.HTTPException) as error:
                     failures.append(f"{endpoint.url}: {error}")
                     untrusted_count += _is_untrusted(error)
+                    report_failure()
                     continue
                 is_any_trusted = self._has_had_response = True
                 if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
@@ -284,6 +295,7 @@ class ReplicaPool:
                 else:
                     order.rotate_to_endpoint(endpoint)
                     return _check_status(response)
+                report_failure()
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (
                 untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)

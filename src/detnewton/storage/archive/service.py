@@ -71,11 +71,10 @@ class History:
         self._local = LocalArchive(self._index, config)
         self._peer_urls = peer_urls
         self._create_peer = partial(PeerArchive, urls=peer_urls, session=session, config=config, index=self._index)
-        self._peers: dict[str, PeerArchive] = {}
+        self._peers = {name: self._create_peer(name) for name in peer_urls}
         """By name, including removed replicas, whose uploads may be unfinished."""
         self._polls: dict[PeerArchive, asyncio.Task[None]] = {}
-        self._archive = Archive(self._local, [])
-        self.update_peers()
+        self._archive = Archive(self._local, list(self._peers.values()))
         self._routes = PeerRoutes(self._local, config)
         self._catch_up_problem: str | None = None
         self._follower: Follower | None = None
@@ -89,6 +88,10 @@ class History:
 
     def update_peers(self) -> None:
         """Call when the names in `peer_urls` have changed. A changed URL needs no call."""
+        has_changed = self._peer_urls.keys() != {peer.name for peer in self._archive.peers}
+        if has_changed and self._follower is None and self._local.catch_up_id:
+            # An old disk may have named the former peers, and those need not hold what this replica has acknowledged.
+            self._local.catch_up_id, self._catch_up_problem = None, "the set of replicas has changed"
         self._peers |= {name: self._create_peer(name) for name in self._peer_urls if name not in self._peers}
         self._archive.peers = [self._peers[name] for name in self._peer_urls]
 

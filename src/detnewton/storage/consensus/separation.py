@@ -35,14 +35,20 @@ class LeaderSeparator:
         """Run while this replica leads. etcd drops the writes sent during a transfer, so `lock_writes` defers them."""
         while True:
             await asyncio.sleep(self._config.timeouts.leader_lease)
-            try:
-                if self._state.is_raft_leader and (member_id := await self._choose_successor()):
-                    async with lock_writes(), asyncio.timeout(self._config.timeouts.read):
-                        body = {"targetID": str(member_id)}
-                        await self._gateway.call_method("maintenance/transfer-leadership", body, dict)
-            except (GatewayError, TimeoutError) as error:
-                logger.info("etcd's leadership stays with this replica: %r", error)
+            if not await self.transfer_leadership(lock_writes):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def transfer_leadership(self, lock_writes: WriteLock) -> bool:
+        """Move etcd's leadership to another member, if the local one has it. Return False if the transfer failed."""
+        try:
+            if self._state.is_raft_leader and (member_id := await self._choose_successor()):
+                async with lock_writes(), asyncio.timeout(self._config.timeouts.read):
+                    body = {"targetID": str(member_id)}
+                    await self._gateway.call_method("maintenance/transfer-leadership", body, dict)
+        except (GatewayError, TimeoutError) as error:
+            logger.info("etcd's leadership stays with this replica: %r", error)
+            return False
+        return True
 
     async def _choose_successor(self) -> int | None:
         """Return the member through which this replica commits fastest, if the other voters form a quorum."""

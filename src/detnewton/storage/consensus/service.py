@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -61,7 +61,7 @@ class Consensus:
     async def read_membership(self) -> None:
         """A new leader calls this before its first commit, which needs a majority of the current replicas."""
         if self.reconfiguration:
-            await self.reconfiguration.read_membership()
+            await self.reconfiguration.require_membership()
 
     def force_recovery(self) -> None:
         """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
@@ -134,9 +134,11 @@ async def _open_replicated(
             reconfiguration = Reconfiguration(store, peers, admissions)
 
             async def update_voters() -> None:
-                if supervisor.state.is_raft_leader:
+                if not membership.has_replica(name):  # Only another leader of etcd removes this member.
+                    await separator.transfer_leadership(nullcontext)
+                elif supervisor.state.is_raft_leader:
                     with suppress(StoreError):
-                        await admissions.restore_voter_count(reconfiguration.read_membership)
+                        await admissions.restore_voter_count(reconfiguration.require_membership)
                 await evictions.update_evictions()
 
             actions = {"updating the voters": update_voters, "storing the replicas": reconfiguration.follow_membership}

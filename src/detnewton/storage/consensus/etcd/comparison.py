@@ -104,10 +104,9 @@ class DatabaseComparer:
                 witness_ids.add(member.member_id)
 
         def has_majority(member_ids: set[int]) -> bool:
-            """Half of an even number suffices, as for etcd's quorum while one of them rejoins."""
-            return 2 * len(member_ids & voter_ids) >= self._membership.replica_count and equal_ids.issuperset(
-                required_ids
-            )
+            """Half of an even number suffices, as for etcd's quorum while one of them joins. One member never does."""
+            required_count = max(2, self._membership.replica_count / 2)
+            return len(member_ids & voter_ids) >= required_count and equal_ids.issuperset(required_ids)
 
         pending = {asyncio.create_task(compare_member(member)) for member in others}
         try:

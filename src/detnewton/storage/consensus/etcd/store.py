@@ -65,6 +65,8 @@ class EtcdStore(Store):
         """Set when a read finds a corrupt value. The supervisor then replaces the member."""
         self.has_copied_database: Callable[[], bool] = lambda: False
         """While this holds, no request is confirmed. A copy can arrive between two probes of the supervisor."""
+        self.voter_count = 0
+        """As of the last confirmed request."""
         self._timeouts = timeouts
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
@@ -185,8 +187,8 @@ class EtcdStore(Store):
             while any(member.is_barrier for member in members):
                 await asyncio.sleep(_BARRIER_POLL_INTERVAL)
                 members = await self.gateway.list_members()
-            voter_count = sum(not member.is_learner for member in members)
-            had_enough, self._has_enough_voters = self._has_enough_voters, voter_count >= minimum_count
+            self.voter_count = sum(not member.is_learner for member in members)
+            had_enough, self._has_enough_voters = self._has_enough_voters, self.voter_count >= minimum_count
             if not (had_enough and self._has_enough_voters):
                 raise GatewayError(f"etcd had fewer than {minimum_count} voters")
 

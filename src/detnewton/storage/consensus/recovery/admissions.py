@@ -1,7 +1,9 @@
 """Membership changes that a voter makes on behalf of a returning or a silent replica.
 
 Of N replicas, at least N - 1 are voters, so that etcd's quorum exceeds every minority of all N. If a second replica
-must leave the voters, a placeholder that never starts first stands in for the one that has not returned.
+must leave the voters, a placeholder that never starts first stands in for the one that has not returned. With an
+even N, the first does so too, which keeps etcd's quorum a majority of N. A placeholder can raise that quorum, so an
+admission or an eviction waits until a majority of N runs voters.
 
 An eviction replaces a replica's member by a placeholder that names the replica, and its next admission removes that.
 The member may still run, and Raft counts it until its leader has applied the removal, which only the next membership
@@ -39,6 +41,11 @@ class Admissions:
         self._lock = asyncio.Lock()
         self._admission_times: dict[str, float] = {}
 
+    @property
+    def _voter_capacity(self) -> int:
+        """The odd number of voters whose quorum is a majority of the replicas, also after one of them is removed."""
+        return 2 * self._membership.majority - 1
+
     async def admit_learner(self, request: AdmissionRequest) -> LearnerAdmission:
         """Remove the caller's former member, which is stopped, and add a learner with a new identifier."""
         name = request.caller.name
@@ -55,6 +62,9 @@ class Admissions:
             await self._require_equal_database((await self._store.gateway.get_status()).leader)
             await self._require_current_request(request)
             former = [m for m in members if name in (m.name, m.evicted_name) or request.peer_url in m.peer_urls]
+            self._require_no_removed_voter(members)
+            if _count_voters(former) and _count_voters(members) < self._voter_capacity:
+                self._require_running_majority(members, await self._peers.collect_reports())
             await self._vacate_voter(members, former)
             # etcd derives the identifier from the URL and the current second, so it refuses a quick repetition.
             members = await self._call_cluster("add", {"peerURLs": [request.peer_url], "isLearner": True})
@@ -77,10 +87,12 @@ class Admissions:
             members = await self._call_cluster("list", {})
             if name in reports or self._list_learning_names(reports) or any(m.evicted_name == name for m in members):
                 return
+            self._require_no_removed_voter(members)
+            self._require_running_majority(members, reports)
             members = await self._vacate_voter(members, [])
             for member in [member for member in members if member.name == name]:
                 members = await self._vacate_voter(await self._remove_behind_barrier([member]), [])
-            if _count_voters(members) < self._membership.replica_count:
+            if _count_voters(members) < self._voter_capacity:
                 await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)]})
                 logger.warning("evicted replica %s, which does not answer. It rejoins when it returns", name)
 
@@ -92,17 +104,17 @@ class Admissions:
     async def _remove_behind_barrier(self, running_members: list[Member]) -> list[Member]:
         members = await self._call_cluster("add", {"peerURLs": [build_barrier_url()], "isLearner": True})
         for member in running_members:
-            await self._add_placeholders(self._membership.replica_count)
+            await self._add_placeholders(self._voter_capacity)
             await self._remove_member(member)
         return await self._remove_member(next(member for member in members if member.is_barrier))
 
-    async def restore_voter_count(self, read_membership: Callable[[], Awaitable[None]]) -> None:
+    async def restore_voter_count(self, require_membership: Callable[[], Awaitable[None]]) -> None:
         """Undo what concurrent changes have left: too few voters, or surplus ones."""
         members = await self._store.list_members()
         if _count_voters(members) < self._membership.replica_count - 1 or self._find_surplus_member(members):
             async with self._lock:
                 members = await self._call_cluster("list", {})
-                await read_membership()
+                await require_membership()
                 if (surplus := self._find_surplus_member(members)) and surplus.is_learner:
                     await self._remove_member(surplus)
                 elif surplus:
@@ -112,21 +124,29 @@ class Admissions:
     def _find_surplus_member(self, members: list[Member]) -> Member | None:
         names = {member.name for member in members}
         surplus = [member for member in members if member.evicted_name in names or member.is_barrier]
-        known_names = {"", self._peers.caller.name, *self._membership.current.list_names()}
-        surplus += [member for member in members if (member.evicted_name or member.name) not in known_names]
+        surplus += self._list_removed_members(members)
         if _count_voters(members) > self._membership.replica_count:
             surplus += [member for member in members if member.is_placeholder and not member.evicted_name]
         return next(iter(surplus), None)
+
+    def _list_removed_members(self, members: list[Member]) -> list[Member]:
+        known_names = {"", *self._membership.current.list_names()}
+        return [member for member in members if (member.evicted_name or member.name) not in known_names]
+
+    def _require_no_removed_voter(self, members: list[Member]) -> None:
+        """With one voter fewer, a quorum that includes a removed replica would be no majority of the remaining ones."""
+        if self._list_removed_members(members):
+            raise PeerError("etcd has not removed the member of a removed replica yet")
 
     async def _vacate_voter(self, members: list[Member], former_members: list[Member]) -> list[Member]:
         """Remove any learner and `former_members`, and leave room for one voter."""
         for member in [member for member in members if member.is_learner]:
             members = await self._remove_member(member)
         for member in [member for member in former_members if not member.is_learner]:
-            await self._add_placeholders(self._membership.replica_count)
+            await self._add_placeholders(self._voter_capacity)
             members = await self._remove_member(member)
         for member in [member for member in members if member.is_placeholder and not member.evicted_name]:
-            if _count_voters(members) >= self._membership.replica_count:
+            if _count_voters(members) >= self._voter_capacity:
                 members = await self._remove_member(member)
         return members
 
@@ -150,6 +170,11 @@ class Admissions:
             is_current = await self._peers.is_refusing_connections(name)
         if not is_current:
             raise PeerError(f"replica {name} has not confirmed that it still waits for this admission")
+
+    def _require_running_majority(self, members: list[Member], reports: Mapping[str, Report]) -> None:
+        names = {self._peers.caller.name, *(name for name, report in reports.items() if not report.is_stopped)}
+        if _count_voters([member for member in members if member.name in names]) < self._membership.majority:
+            raise PeerError(f"fewer than {self._membership.majority} voters run: another replica must join first")
 
     async def _require_equal_database(self, member_id: int) -> None:
         if not (comparison := await self._comparer.compare_databases([member_id])).is_confirmed:

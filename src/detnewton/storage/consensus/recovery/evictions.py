@@ -50,7 +50,7 @@ class Evictions:
 
     async def update_evictions(self) -> None:
         """Call periodically. etcd's leader evicts, so that evictions do not race with each other."""
-        with suppress(StoreError):
+        with suppress(StoreError, PeerError):
             if self._state.is_raft_leader:
                 for name in self._peers.list_silent_names():
                     if name not in self._peers.evicted_names:

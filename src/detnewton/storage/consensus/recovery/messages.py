@@ -65,6 +65,10 @@ class Report(msgspec.Struct, frozen=True):
     stored_generation: int = 0
     """Of the membership on the replica's disk."""
 
+    @property
+    def is_stopped(self) -> bool:
+        return self.phase in (Phase.PREPARING, Phase.WAITING)
+
 
 class LogReport(msgspec.Struct, frozen=True):
     name: str

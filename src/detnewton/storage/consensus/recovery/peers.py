@@ -5,9 +5,10 @@ import logging
 import math
 import time
 from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -59,6 +60,8 @@ class Peers:
         self._silent_intervals: dict[str, tuple[float, float]] = {}
         """Of the others: the monotonic start times of the first and the last unanswered request."""
         self._probes: dict[str, asyncio.Task[Report | None]] = {}
+        self._retired_generation = 0
+        """The last generation whose removed replica has reported a stopped member."""
         self._session = session
         self._timeouts = config.timeouts
         self._update_urls()
@@ -91,10 +94,21 @@ class Peers:
             unknown = [replica for replica in self._configured_peers if replica.name not in self.urls]
             probes |= {replica.name: partial(self.fetch_outside_report, replica) for replica in unknown}
         for name, fetch_report in probes.items():
-            if name not in self._probes or self._probes[name].done():
-                self._probes[name] = start_task(fetch_report())
+            self._start_probe(name, fetch_report)
         reports = await asyncio.gather(*(self.fetch_report(name) for name in self.urls if name not in skipped_names))
         return {report.name: report for report in reports if report and report.name in self.urls}
+
+    def probe_removed_member(self) -> bool:
+        """Return whether the member that the last change removed may still run. If so, ask it in the background."""
+        current = self.membership.current
+        if current.removed_replica is None or current.generation == self._retired_generation:
+            return False
+        self._start_probe(current.removed_replica.name, partial(self.fetch_outside_report, current.removed_replica))
+        return True
+
+    def _start_probe(self, name: str, fetch_report: Callable[[], Coroutine[Any, Any, Report | None]]) -> None:
+        if name not in self._probes or self._probes[name].done():
+            self._probes[name] = start_task(fetch_report())
 
     async def cancel_probes(self) -> None:
         for probe in self._probes.values():
@@ -173,11 +187,14 @@ class Peers:
 
     async def fetch_outside_report(self, replica: ReplicaConfig) -> Report | None:
         """Ask a replica that is about to be added, or has been removed."""
+        current = self.membership.current
         with suppress(PeerError):
             report = await self._send_request(
                 replica.name, replica.url, "report", self.caller, Report, self._timeouts.read
             )
             if report.name == replica.name:
+                if replica == current.removed_replica and report.is_stopped:
+                    self._retired_generation = current.generation
                 self._adopt_membership(report)
                 return report
         return None

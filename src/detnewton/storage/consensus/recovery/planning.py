@@ -76,12 +76,17 @@ Plan = Bootstrap | Resume | Rejoin | Wait
 
 
 def plan_start(
-    name: str, names: Sequence[str], reports: Mapping[str, Report], incompatible_names: Collection[str] = ()
+    name: str,
+    names: Sequence[str],
+    reports: Mapping[str, Report],
+    incompatible_names: Collection[str] = (),
+    has_removed_member: bool = True,
 ) -> Plan:
     """Decide for the replica `name`, whose member is stopped.
 
     `names` lists all replicas in the configured order, and `reports` has those that answered, `name` included.
-    `incompatible_names` are those that answered as another release of detnewton.
+    `incompatible_names` are those that answered as another release of detnewton. `has_removed_member` says whether the
+    last change of `names` removed a replica whose member may still run.
     """
     disks = {other: report.disk for other, report in reports.items() if report.disk is not None}
     is_new_cluster = all(disk.is_blank for disk in disks.values())
@@ -102,7 +107,7 @@ def plan_start(
         return Wait("starting a new cluster")
     if start_problem := disks[name].start_problem:
         return Wait(start_problem)
-    return _plan_restart(name, names, reports, disks)
+    return _plan_restart(name, names, reports, disks, has_removed_member)
 
 
 def _find_etcd_conflict(name: str, reports: Mapping[str, Report], is_new_cluster: bool) -> str | None:
@@ -146,16 +151,17 @@ def _get_bootstrap_plan(name: str, names: Sequence[str], reports: Mapping[str, R
 
 
 def _plan_restart(
-    name: str, names: Sequence[str], reports: Mapping[str, Report], disks: Mapping[str, Disk]
+    name: str, names: Sequence[str], reports: Mapping[str, Report], disks: Mapping[str, Disk], has_removed_member: bool
 ) -> Resume | Wait:
     logs = _get_cluster_logs(disks)
     newest = _find_newest_log(logs)
     voter_ids = newest.voter_ids if newest else frozenset()
     voters = {other: log for other, log in logs.items() if log.member_id in voter_ids and not disks[other].defect}
     majority, quorum_size = compute_majority(len(names)), compute_majority(len(voter_ids or names))
+    required_count = max(majority, quorum_size)  # etcd's voters follow a change of `names` with a delay.
     # A member that was evicted while it started may still run, like one that has not reported.
     former = {other for other, log in logs.items() if log.member_id not in voter_ids}
-    empty_logs = _build_empty_logs(newest, disks, voters) if newest and len(voters) < quorum_size else {}
+    empty_logs = _build_empty_logs(newest, disks, voters) if newest and len(voters) < required_count else {}
     running = {other for other in former - empty_logs.keys() if reports[other].phase is Phase.STARTING}
     known_disks = {other: disk for other, disk in disks.items() if other not in running}
     has_all_reports = known_disks.keys() | find_proven_evictions(names, known_disks).keys() >= set(names)
@@ -173,7 +179,7 @@ def _plan_restart(
     lagging = {other for other, log in voters.items() if log.last_index < snapshot_index}
     copies = {other for other in voters if disks[other].has_copied_database}
     witness_names = frozenset(other for other in voters.keys() - copies if voters[other].commit_index >= snapshot_index)
-    if len(usable_continuous := continuous.intersection(usable) - lagging) >= majority:
+    if len(usable_continuous := continuous.intersection(usable) - lagging) >= required_count:
         if name in usable_continuous:
             return Resume(witness_names=witness_names)
         if not needs_all:
@@ -203,8 +209,9 @@ def _plan_restart(
     }
 
     def can_elect_older(members: set[str]) -> bool:
-        has_former_quorum = not is_forced and len(exposed & members) + 1 >= compute_majority(len(names) + 1)
-        return has_former_quorum or _has_quorum([voters[member] for member in older & members])
+        if has_removed_member and not is_forced and len(exposed & members) + 1 >= compute_majority(len(names) + 1):
+            return True
+        return _has_quorum([voters[member] for member in older & members])
 
     # A continuous member counts even if it cannot start now, because it may start later without seeing this replica.
     selected = continuous | {other for other in ranking if other not in older or reports[other].phase is Phase.STARTING}
@@ -297,13 +304,13 @@ def _format_names(names: Collection[str]) -> str:
     return ", ".join(sorted(names))
 
 
-def must_stop_for_restart(own_report: Report, peer_reports: Sequence[Report], majority: int) -> bool:
+def must_stop_for_restart(own_report: Report, peer_reports: Sequence[Report], quorum_size: int) -> bool:
     """Whether a member without a quorum must stop, so that its log can be ranked with those of waiting replicas."""
     reports = [own_report, *peer_reports]
     running_count = sum(report.phase in (Phase.VOTING, Phase.STARTING) for report in reports)
     return (
         own_report.phase is not Phase.STARTING
-        and running_count < majority <= len(reports)
+        and running_count < quorum_size <= len(reports)
         and any(report.phase is Phase.WAITING for report in reports)
         and not any(report.has_quorum for report in reports)
     )

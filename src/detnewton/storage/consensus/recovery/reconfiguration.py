@@ -42,6 +42,12 @@ class Reconfiguration:
             self.membership.adopt_membership(Membership(self.membership.current.replicas, FIRST_GENERATION))
         self.membership.has_read_store = True
 
+    async def require_membership(self) -> None:
+        """As `read_membership`. A removed replica must not lead, because its disk counts towards no majority."""
+        await self.read_membership()
+        if not self.membership.has_replica(name := self._peers.caller.name):
+            raise StoreUnavailableError(f"replica {name} has been removed")
+
     async def follow_membership(self) -> None:
         """Call periodically."""
         with suppress(StoreError):
@@ -61,9 +67,15 @@ class Reconfiguration:
         if (added or removed_names) and len(current.replicas) % 2 == 0:
             await self._require_retired(current, stopped_names)
         replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
-        if added and len(replicas) <= len(target):
+        # A stopped replica is removed first, because an added one would wait to copy its archive.
+        if added and len(replicas) <= len(target) and removed_names.isdisjoint(stopped_names):
             report = await self._peers.fetch_outside_report(added[0])
-            if report is None or report.phase is not Phase.WAITING or report.disk is None:
+            if not (
+                report
+                and report.phase is Phase.WAITING
+                and report.disk
+                and report.stored_generation == current.generation
+            ):
                 raise ChangeDelayedError(
                     f"start replica {added[0].name} at {added[0].url}, and let it copy the archive"
                 )
@@ -109,7 +121,7 @@ class Reconfiguration:
         """Two removed members that kept running would have a quorum of five with one old disk."""
         if (replica := current.removed_replica) and replica.name not in stopped_names:
             report = await self._peers.fetch_outside_report(replica)
-            if report is None or report.phase not in (Phase.PREPARING, Phase.WAITING):
+            if report is None or not report.is_stopped:
                 raise ChangeDelayedError(
                     f"the removed replica {replica.name} may still run etcd; {_STOPPED_HINT} {replica.name}"
                 )

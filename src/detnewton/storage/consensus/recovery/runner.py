@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from detnewton.concurrency.tasks import run_in_background, wait_for_event, wait_for_first
-from detnewton.config.consensus import ConsensusConfig
+from detnewton.config.consensus import ConsensusConfig, compute_majority
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, DatabaseComparison
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberList, MemberStatus
@@ -294,8 +294,9 @@ class MemberRunner:
             await asyncio.sleep(self._timeouts.raft_election)
             reports = await self._peers.collect_reports()
             self._state.update_report(quorum_round_trip_seconds=self._peers.compute_quorum_round_trip())
-            if not self._peers.membership.has_replica(self._peers.caller.name):
-                await self.transfer_leadership()
+            # Until etcd has removed the member of a removed replica, its quorum may need that member's vote.
+            if self._state.problem and not self._peers.membership.has_replica(self._peers.caller.name):
                 raise MemberError("this replica has been removed")
-            if must_stop_for_restart(self._state.report, list(reports.values()), self._peers.membership.majority):
+            quorum_size = max(self._peers.membership.majority, compute_majority(self._store.voter_count))
+            if must_stop_for_restart(self._state.report, list(reports.values()), quorum_size):
                 raise MemberError("no quorum: comparing this disk with those of the restarted replicas")

@@ -100,7 +100,7 @@ class MemberSupervisor:
             self.state.update_report(disk=disk)
         else:
             self._peers.evicted_names = set(disk.log.eviction_ids)
-        repaired_names = self._peers.list_replica_names()
+        repaired_peer_names = set(self._peers.urls)  # This replica's own addition does not change them.
         if not disk.is_continuous:
             try:
                 await self._repair_other_data()
@@ -114,7 +114,7 @@ class MemberSupervisor:
         while True:
             waited_seconds = time.monotonic() - start_time
             plan = await self._make_plan(disk, cluster_version)
-            if self._peers.list_replica_names() != repaired_names:
+            if self._peers.urls.keys() != repaired_peer_names:
                 raise MemberError("the set of replicas has changed")
             match plan:
                 case Bootstrap() | Resume() as start:
@@ -202,7 +202,10 @@ class MemberSupervisor:
                 f"the cluster's replicas are {', '.join(self._peers.list_replica_names())}: "
                 "add this one with `detnewton replica apply`, or stop it"
             )
-        return plan_start(name, self._peers.list_replica_names(), reports, self._peers.incompatible_names)
+        peers = self._peers
+        return plan_start(
+            name, peers.list_replica_names(), reports, peers.incompatible_names, peers.probe_removed_member()
+        )
 
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.
