@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from functools import reduce
-from operator import iadd
 
 import numpy as np
 
@@ -10,6 +9,7 @@ from detnewton.id_optimizer.hierarchy import HierarchyArrays, list_levels
 from detnewton.id_optimizer.state import Hierarchy
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.optimizer.task import count_hessian_values
 
 FieldCells = tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]
 """`IdBlock.get_arrays`, then each slot's int32 index in the field, which is -1 if the vocabulary lacks it."""
@@ -25,9 +25,10 @@ class CoarseHessianSum:
     def __init__(self, hierarchy: Hierarchy, arrays: HierarchyArrays, dense_count: int) -> None:
         self._hierarchy, self._arrays = hierarchy, arrays
         self._order = [index for level in list_levels(hierarchy.nodes) for index in level]
-        self.matrix = np.zeros((hierarchy.column_count, dense_count + hierarchy.column_count))
+        self._dense_products = np.zeros((dense_count, dense_count))
+        self._products = np.zeros((hierarchy.column_count, dense_count + hierarchy.column_count))
         """In the layout of `accumulate_coarse_hessian`."""
-        scratch_shape = 2, self.matrix.shape[1] + 1
+        scratch_shape = 2, self._products.shape[1] + 1
         self._scratch = np.zeros(scratch_shape, np.uint32), np.zeros(scratch_shape)
         self._bounds = np.zeros((0, 0), np.uint32)
         self._buffers = [np.empty(0, dtype) for dtype in (np.uint32, np.float32, np.uint16, np.float32)]
@@ -58,32 +59,37 @@ class CoarseHessianSum:
 
     def add_rows(self, first_row: int, factors: np.ndarray, panel: np.ndarray) -> None:
         """Add some of the loaded rows, times `factors`. `panel` has their dense columns, already multiplied."""
-        layers, cells = (self._bounds, *self._buffers[2:]), self.matrix.ravel()
+        layers, cells = (self._bounds, *self._buffers[2:]), self._products.ravel()
         call_kernel("accumulate_coarse_hessian", *layers, first_row, factors, panel, *self._scratch, cells)
+        self._dense_products += np.dot(panel, panel.T)
 
+    def add_sum(self, other: "CoarseHessianSum") -> "CoarseHessianSum":
+        self._dense_products += other._dense_products
+        self._products += other._products
+        return self
 
-def symmetrize_products(products: np.ndarray) -> np.ndarray:
-    """Return the symmetric matrix of products that were each added on one side of the diagonal."""
-    matrix: np.ndarray = products + products.T
-    np.fill_diagonal(matrix, np.diag(products))
-    return matrix
+    def pack_matrix(self) -> np.ndarray:
+        """Return the upper triangle of the sum, row by row: the dense columns, then the coarse columns."""
+        packed = np.empty(count_hessian_values(self._products.shape[1]))
+        call_kernel("pack_products", self._dense_products, self._products, packed)
+        return packed
 
 
 def compute_basis_gram(
     hierarchy: Hierarchy, arrays: HierarchyArrays, sizes: list[int], thread_count: int
 ) -> np.ndarray:
-    """Return the Gram matrix of the coarse columns, which is the coarse Hessian of one row for each id."""
+    """Return the packed Gram matrix of the coarse columns, which is the coarse Hessian of one row for each id."""
     slots, ones = np.arange(_PENALTY_BLOCK_LENGTH, dtype=np.uint32), np.ones(_PENALTY_BLOCK_LENGTH)
 
-    def sum_blocks(group: list[tuple[int, int]]) -> np.ndarray:
+    def sum_blocks(group: list[tuple[int, int]]) -> CoarseHessianSum:
         total = CoarseHessianSum(hierarchy, arrays, 0)
         for field, start in group:
             indices = np.arange(start, min(start + _PENALTY_BLOCK_LENGTH, sizes[field]), dtype=np.int32)
             total.load_rows({field: (slots[: len(indices)], *_NO_CELLS[1:3], indices)}, len(indices))
             total.add_rows(0, ones[: len(indices)], np.zeros((0, 0)))
-        return total.matrix
+        return total
 
     blocks = [(field, start) for field, size in enumerate(sizes) for start in range(0, size, _PENALTY_BLOCK_LENGTH)]
     group_count = min(8, sum(sizes) // (_PENALTY_BLOCK_LENGTH * _PENALTY_GROUP_BLOCK_COUNT) + 1)
-    matrices = map_in_threads(sum_blocks, (blocks[index::group_count] for index in range(group_count)), thread_count)
-    return symmetrize_products(reduce(iadd, matrices))
+    totals = map_in_threads(sum_blocks, (blocks[index::group_count] for index in range(group_count)), thread_count)
+    return reduce(CoarseHessianSum.add_sum, totals).pack_matrix()

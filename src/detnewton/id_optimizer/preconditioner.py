@@ -16,7 +16,7 @@ from detnewton.id_optimizer.state import IdState, Preconditioner
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics import reproducible
-from detnewton.numerics.ids.cholesky import factorize_semidefinite, pack_upper, solve_factored, unpack_upper
+from detnewton.numerics.ids.cholesky import factorize_semidefinite, solve_factored, unpack_upper
 from detnewton.numerics.ids.long_vectors import add_differences, dot_differences
 from detnewton.numerics.ids.signatures import INTERLEAVED_SUM_COUNT
 from detnewton.numerics.native import call_kernel
@@ -61,7 +61,7 @@ def build_preconditioner(state: IdState, sums: IdSums, store: VectorStore, threa
     if state.preconditioner and state.preconditioner.hierarchy == hierarchy:
         gram_digest = state.preconditioner.gram_digest
     else:
-        gram_digest = store.add_arrays(pack_upper(compute_basis_gram(hierarchy, arrays, sizes, thread_count)))
+        gram_digest = store.add_arrays(compute_basis_gram(hierarchy, arrays, sizes, thread_count))
     gram, packed = store.get_array(gram_digest, np.float64), sums.coarse_hessian.copy()
     packed[-len(gram) :] += id_l2 * gram
     matrix = unpack_upper(packed, dense_count + hierarchy.column_count)

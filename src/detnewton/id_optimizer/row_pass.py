@@ -7,18 +7,19 @@ results do not depend on their number.
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial, reduce
+from itertools import groupby
 from operator import iadd
 from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.id_optimizer.coarse_hessian import CoarseHessianSum, symmetrize_products
+from detnewton.id_optimizer.coarse_hessian import CoarseHessianSum
 from detnewton.id_optimizer.hierarchy import HierarchyArrays
 from detnewton.id_optimizer.state import Hierarchy, Regression
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.vectors import VectorStore
-from detnewton.numerics.ids.cholesky import pack_upper
+from detnewton.numerics.ids.block import gather_cells
 from detnewton.numerics.ids.dictionary import NULL_SLOT
 from detnewton.numerics.ids.evaluation import EvaluatedSlice, gather_panel
 from detnewton.numerics.ids.products import add_id_margins, add_id_products
@@ -26,9 +27,12 @@ from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum
 from detnewton.numerics.linear_solver import pack_symmetric
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.row_block import pad_rows
 from detnewton.optimizer.task import count_hessian_values
 
-_PANEL_ROW_COUNT = 4104
+_MIN_PANEL_ROW_COUNT, _PANEL_CELL_COUNT = 4104, 2**18
+_BATCH_ROW_COUNT = 2**14
+"""The samples of several slices are converted together, because each kernel call then waits for the GIL."""
 _MIN_GROUP_ROW_COUNT, _MAX_GROUP_COUNT = 20_000, 16
 """Each group of slices has its own coarse Hessian, of about 20 MB."""
 _MIN_SAMPLE_ROW_COUNT = 100_000
@@ -45,6 +49,14 @@ class SliceGroup(NamedTuple):
     """For each field and slot: the int32 index in the field, or -1 if the vocabulary lacks the key."""
     scale: float
     """The decay, divided by the weight of all workers' rows."""
+
+
+class _SliceSample(NamedTuple):
+    item: EvaluatedSlice
+    group: SliceGroup
+    rows: np.ndarray
+    curvatures: np.ndarray
+    """Of `rows`, divided by their sampling rates."""
 
 
 class RowPass:
@@ -126,11 +138,12 @@ class RowPass:
         for group in self._groups:
             indices = group.slot_indices
             candidates, surpluses = create_votes(len(indices[child]))
-            for item in group.slices:
-                blocks = item.id_blocks[child], item.id_blocks[parent]
-                assert all(block.offsets is None for block in blocks)
-                slots = (block.slots for block in blocks)
-                call_kernel("count_votes", *slots, indices[parent], item.curvatures, candidates, surpluses)
+            assert all(item.id_blocks[field].offsets is None for item in group.slices for field in link)
+            jobs = [
+                (item.block.row_count, *(item.id_blocks[f].extents[0] for f in link), item.curvatures.ctypes.data)
+                for item in group.slices
+            ]
+            call_kernel("count_votes", np.array(jobs, np.int64), indices[parent], candidates, surpluses)
             call_kernel("merge_votes", indices[child].astype(np.int64), candidates, group.scale * surpluses, *totals)
         return ParentVotes.from_arrays(*totals)
 
@@ -139,8 +152,8 @@ class RowPass:
         item, group = member
         curvatures = group.scale * item.curvatures[: item.block.row_count]
         panels = self._gather_panels(item, np.arange(len(curvatures)), curvatures)
-        hessian = reduce(iadd, (panel @ panel.T for _, panel in panels))
-        return np.append(pack_symmetric(hessian), _bound_squared_norms(item) @ curvatures)
+        hessian = reduce(iadd, (np.dot(panel, panel.T) for panel in panels))  # `@` would hold the GIL.
+        return np.append(pack_symmetric(hessian), group.scale * np.sum(_bound_squared_norms(item) * item.curvatures))
 
     def _measure_extremes(self, member: tuple[EvaluatedSlice, SliceGroup]) -> np.ndarray:
         (item, _), deviations = member, np.zeros(len(self._basis.scales), np.float32)
@@ -154,60 +167,67 @@ class RowPass:
     def _sum_coarse_hessian(self, hierarchy: Hierarchy) -> np.ndarray:
         arrays = HierarchyArrays.from_store(hierarchy, self._layout.field_sizes, self._store)
         samples = list(map_in_threads(self._sample_rows, self._slices, self._thread_count))
-        group_count = min(sum(len(rows) for rows, _ in samples) // _MIN_GROUP_ROW_COUNT + 1, _MAX_GROUP_COUNT)
-        dense_count = self._task.dense.dimension
-        dense_sums = np.zeros((group_count, dense_count, dense_count))
+        group_count = min(sum(len(sample.rows) for sample in samples) // _MIN_GROUP_ROW_COUNT + 1, _MAX_GROUP_COUNT)
 
         def sum_group(index: int) -> np.ndarray:
-            coarse = CoarseHessianSum(hierarchy, arrays, dense_count)
-            for position in range(index, len(samples), group_count):
-                (item, group), (rows, curvatures) = self._slices[position], samples[position]
-                blocks = (block.take_rows(rows).get_arrays() for block in item.id_blocks)
-                coarse.load_rows({f: (*cells, group.slot_indices[f]) for f, cells in enumerate(blocks)}, len(rows))
-                for first_row, panel in self._gather_panels(item, rows, curvatures):
-                    dense_sums[index] += panel @ panel.T
-                    coarse.add_rows(first_row, panel[-1], panel)
-            return coarse.matrix
+            coarse = CoarseHessianSum(hierarchy, arrays, self._task.dense.dimension)
+            for batch in _batch_samples(samples[index::group_count]):
+                cells = gather_cells([sample.item.id_blocks for sample in batch], [sample.rows for sample in batch])
+                fields = {f: (*cells[f], indices) for f, indices in enumerate(batch[0].group.slot_indices)}
+                coarse.load_rows(fields, sum(len(sample.rows) for sample in batch))
+                first_row = 0
+                for item, _, rows, curvatures in batch:
+                    for panel in self._gather_panels(item, rows, curvatures):
+                        coarse.add_rows(first_row, panel[-1], panel)
+                        first_row += panel.shape[1]
+            return coarse.pack_matrix()
 
-        products = reduce(iadd, map_in_threads(sum_group, range(group_count), self._thread_count))
-        matrix = np.empty((dense_count + hierarchy.column_count,) * 2)
-        matrix[:dense_count] = np.hstack([dense_sums.sum(axis=0), products[:, :dense_count].T])
-        matrix[dense_count:, dense_count:] = symmetrize_products(products[:, dense_count:])
-        return pack_upper(matrix)
+        return reduce(iadd, map_in_threads(sum_group, range(group_count), self._thread_count))
 
-    def _sample_rows(self, member: tuple[EvaluatedSlice, SliceGroup]) -> tuple[np.ndarray, np.ndarray]:
-        """Return a sample in proportion to an estimate of each row's leverage, and its inflated curvatures."""
-        (item, group), frame = member, self._task.dense.frame
+    def _sample_rows(self, member: tuple[EvaluatedSlice, SliceGroup]) -> _SliceSample:
+        """Return a sample in proportion to an estimate of each row's leverage."""
+        (item, group), task = member, self._task
         block = item.block
-        curvatures = group.scale * item.curvatures[: block.row_count]
-        if not self._task.is_sampled:
-            return np.arange(len(curvatures)), curvatures
-        assert frame
-        dense_norms = np.zeros(len(block.weights))
-        basis_map = block.compute_basis_map(self._basis.centers, self._basis.scales)
-        call_kernel("add_squared_norms", block.tiles, *basis_map, dense_norms)
-        rates = 1 + dense_norms[: block.row_count] / self._task.dense.dimension
-        rates *= _MIN_SAMPLE_ROW_COUNT / 2 / frame.mean_curvature
-        rates += _bound_squared_norms(item) * (_SAMPLES_PER_PENALTY / self._task.id_l2 / self._task.field_count)
-        rates = np.minimum(rates * curvatures, 1.0)
-        rows = np.flatnonzero(np.random.default_rng(block.first_row).random(len(rates)) < rates)
-        return rows, curvatures[rows] / rates[rows]
+        if not task.is_sampled:
+            return _SliceSample(*member, np.arange(block.row_count), group.scale * item.curvatures[: block.row_count])
+        assert task.dense.frame
+        base_density = _MIN_SAMPLE_ROW_COUNT / 2 / task.dense.frame.mean_curvature
+        id_densities = _bound_squared_norms(item) * (_SAMPLES_PER_PENALTY / task.id_l2 / task.field_count)
+        densities = np.full(len(block.weights), base_density + id_densities)
+        scales = self._basis.scales * (task.dense.dimension / base_density) ** 0.5
+        call_kernel("add_squared_norms", block.tiles, *block.compute_basis_map(self._basis.centers, scales), densities)
+        draws = np.random.default_rng(block.first_row).random(block.row_count)
+        rows, count = np.empty(block.row_count, np.int64), np.empty(1, np.int64)
+        call_kernel("select_rows", item.curvatures, group.scale, densities, draws, rows, count)
+        return _SliceSample(*member, rows[: count[0]].copy(), draws[: count[0]].copy())
 
-    def _gather_panels(
-        self, item: EvaluatedSlice, rows: np.ndarray, curvatures: np.ndarray
-    ) -> Iterator[tuple[int, np.ndarray]]:
+    def _gather_panels(self, item: EvaluatedSlice, rows: np.ndarray, curvatures: np.ndarray) -> Iterator[np.ndarray]:
         basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-        for start in range(0, len(rows), _PANEL_ROW_COUNT):
-            panel_rows = slice(start, start + _PANEL_ROW_COUNT)
-            yield start, gather_panel(item.block, rows[panel_rows], np.sqrt(curvatures[panel_rows]), *basis_map)
+        row_count = _MIN_PANEL_ROW_COUNT * (_PANEL_CELL_COUNT // _MIN_PANEL_ROW_COUNT // self._task.dense.dimension or 1)
+        for start in range(0, len(rows), row_count):
+            panel_rows = slice(start, start + row_count)
+            yield gather_panel(item.block, rows[panel_rows], np.sqrt(curvatures[panel_rows]), *basis_map)
 
 
-def _bound_squared_norms(item: EvaluatedSlice) -> np.ndarray:
-    """Return at least the squared norm of each row's id values, among which an id may repeat."""
-    squared_norms = np.full(item.block.row_count, float(sum(block.offsets is None for block in item.id_blocks)))
+def _batch_samples(samples: list[_SliceSample]) -> Iterator[list[_SliceSample]]:
+    """Yield consecutive samples of one `SliceGroup`, until they have `_BATCH_ROW_COUNT` rows."""
+    for _, group_samples in groupby(samples, lambda sample: id(sample.group)):
+        batch, row_count = list[_SliceSample](), 0
+        for sample in group_samples:
+            if row_count >= _BATCH_ROW_COUNT:
+                yield batch
+                batch, row_count = [], 0
+            batch.append(sample)
+            row_count += len(sample.rows)
+        yield batch
+
+
+def _bound_squared_norms(item: EvaluatedSlice) -> np.ndarray | float:
+    """Return at least the squared norm of each padded row's id values, among which an id may repeat."""
+    squared_norms: np.ndarray | float = float(sum(block.offsets is None for block in item.id_blocks))
     for block in item.id_blocks:
         if block.offsets is not None:
-            norms = np.diff(block.offsets).astype(np.float64)
+            norms = pad_rows(np.diff(block.offsets), len(item.curvatures), np.float64)
             if block.values is not None:
                 rows = np.flatnonzero(norms)
                 norms[rows] = np.add.reduceat(np.abs(block.values), block.offsets[rows], dtype=np.float64)

@@ -1,11 +1,13 @@
 """The cells of one id field in consecutive rows."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
 from detnewton.numerics.ids.dictionary import IdDictionary
+from detnewton.numerics.native import call_kernel
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,3 +62,28 @@ class IdBlock:
         entries = slice(self.offsets[start], self.offsets[stop])
         values = None if self.values is None else self.values[entries]
         return IdBlock(self.dictionary, self.slots[entries], self.offsets[start : stop + 1] - entries.start, values)
+
+
+def gather_cells(
+    parts: Sequence[Sequence[IdBlock]], part_rows: Sequence[np.ndarray]
+) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
+    """Return, for each field, `get_arrays` of the concatenated `part_rows`. A part has a block for each field."""
+    fields, row_bounds = list(zip(*parts, strict=True)), np.cumsum([0, *map(len, part_rows)])
+    scalar_fields = [field for field, blocks in enumerate(fields) if all(block.offsets is None for block in blocks)]
+    addresses = np.array([[blocks[field].extents[0] for field in scalar_fields] for blocks in parts], np.int64)
+    slots = np.empty((len(scalar_fields), row_bounds[-1]), np.uint32)
+    call_kernel("take_slots", addresses, row_bounds, np.concatenate(part_rows), slots)
+    scalar_slots = dict(zip(scalar_fields, slots, strict=True))
+    return [
+        (scalar_slots[field], *blocks[0].get_arrays()[1:])
+        if field in scalar_slots
+        else _concatenate_lists(list(map(IdBlock.take_rows, blocks, part_rows)))
+        for field, blocks in enumerate(fields)
+    ]
+
+
+def _concatenate_lists(blocks: list[IdBlock]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    lengths = [np.ones(len(b.slots), np.int64) if b.offsets is None else np.diff(b.offsets) for b in blocks]
+    values = [np.ones(len(b.slots), np.float32) if b.values is None else b.values for b in blocks]
+    offsets = np.concatenate([[0], *lengths]).cumsum()
+    return np.concatenate([block.slots for block in blocks]), offsets, np.concatenate(values)

@@ -128,6 +128,21 @@ def accumulate_coarse_hessian(
 
 
 @compile_reproducible_kernel
+def pack_products(dense_products: np.ndarray, products: np.ndarray, packed: np.ndarray) -> None:
+    """Write the upper triangle of the whole matrix. `products` has the layout of `accumulate_coarse_hessian`."""
+    dense_count, column_count, start = len(dense_products), len(products), 0
+    for i in range(dense_count):
+        for j in range(i, dense_count + column_count):
+            packed[start] = dense_products[i, j] if j < dense_count else products[j - dense_count, i]
+            start += 1
+    for i in range(column_count):
+        packed[start] = products[i, dense_count + i]
+        for j in range(i + 1, column_count):
+            packed[start + j - i] = products[i, dense_count + j] + products[j, dense_count + i]
+        start += column_count - i
+
+
+@compile_reproducible_kernel
 def factorize_rows(matrix: np.ndarray, min_pivots: np.ndarray, start: int, stop: int) -> None:
     """Turn these rows of the upper triangle into those of the Cholesky factor. Earlier rows must be eliminated.
 

@@ -190,19 +190,49 @@ def _add_block_products(
 
 
 @compile_kernel()
-def count_votes(
-    child_slots: np.ndarray,
-    parent_slots: np.ndarray,
-    parent_indices: np.ndarray,
-    weights: np.ndarray,
-    candidates: np.ndarray,
-    surpluses: np.ndarray,
+def count_votes(jobs: np.ndarray, parent_indices: np.ndarray, candidates: np.ndarray, surpluses: np.ndarray) -> None:
+    """Let each row vote for its parent's index, in the majority vote of its child slot.
+
+    A job has a row count, and the addresses of those rows' child slots, parent slots and weights.
+    """
+    for job in range(len(jobs)):
+        child_slots = numba.carray(cast_address(jobs[job, 1]), jobs[job, 0], np.uint32)
+        parent_slots = numba.carray(cast_address(jobs[job, 2]), jobs[job, 0], np.uint32)
+        weights = numba.carray(cast_address(jobs[job, 3]), jobs[job, 0], np.float64)
+        for i in range(len(child_slots)):
+            prefetch_item(candidates, child_slots, i)
+            prefetch_item(surpluses, child_slots, i)
+            add_vote(child_slots[i], parent_indices[parent_slots[i]], weights[i], candidates, surpluses)
+
+
+@compile_kernel()
+def take_slots(addresses: np.ndarray, row_bounds: np.ndarray, rows: np.ndarray, output: np.ndarray) -> None:
+    """Gather `rows[row_bounds[part] : row_bounds[part + 1]]` from the slots at each `addresses[part, field]`."""
+    for part in range(len(addresses)):
+        part_rows = rows[row_bounds[part] : row_bounds[part + 1]]
+        for field in range(len(output)):
+            slots = numba.carray(cast_address(addresses[part, field]), 1, np.uint32)
+            for i in range(len(part_rows)):
+                prefetch_item(slots, part_rows, i)
+                output[field, row_bounds[part] + i] = slots[np.uint64(part_rows[i])]
+
+
+@compile_kernel()
+def select_rows(
+    curvatures: np.ndarray, scale: float, densities: np.ndarray, draws: np.ndarray, rows: np.ndarray, count: np.ndarray
 ) -> None:
-    """Let each row vote for its parent's index, in the majority vote of its child slot."""
-    for i in range(len(child_slots)):
-        prefetch_item(candidates, child_slots, i)
-        prefetch_item(surpluses, child_slots, i)
-        add_vote(child_slots[i], parent_indices[parent_slots[i]], weights[i], candidates, surpluses)
+    """Write the `count` rows whose uniform draw is below their rate, which is `scale * curvature * density`.
+
+    The start of `draws` receives their scaled curvatures divided by their rates.
+    """
+    position = np.uint64(0)
+    for i in range(len(draws)):
+        curvature = scale * curvatures[i]
+        rate = min(curvature * densities[i], 1.0)
+        if draws[i] < rate:
+            rows[position], draws[position] = i, curvature / rate
+            position += np.uint64(1)
+    count[0] = position
 
 
 @compile_kernel()
