@@ -1,6 +1,7 @@
 """MessagePack encoding of messages and records, with NumPy arrays as extension values."""
 
 import hashlib
+import mmap
 from collections.abc import Iterable
 from functools import cache
 from itertools import islice
@@ -61,7 +62,7 @@ def encode_array(items: Iterable[object]) -> bytes:
     return b"".join([encode_array_header(length), *chunks])
 
 
-def decode_value(data: bytes, expected_type: type[T]) -> T:
+def decode_value(data: bytes | bytearray | mmap.mmap, expected_type: type[T]) -> T:
     """Decode and validate `data`; raise `msgspec.DecodeError` if it is malformed. Arrays are read-only."""
     decoded: T = _get_decoder(expected_type).decode(data)  # type: ignore[arg-type]
     return decoded

@@ -94,7 +94,7 @@ def establish_layout(
     squares = [field.mean_squares[selection] for field, selection in zip(counts, selections, strict=True)]
     curvatures, sizes = [values * np.float64(frame.mean_curvature) for values in squares], list(map(len, keys))
     list_fields = [index for index, field in enumerate(counts) if field.has_lists]
-    nodes, regressions = detect_structure(sums.sample, sizes, list_fields)
+    nodes, regressions = detect_structure(sums.sample, sizes, list_fields, thread_count)
     heads = choose_heads(curvatures, nodes, id_l2)
     layout = IdLayout(
         vocabulary_digest=store.add_arrays(*Vocabulary.from_fields(keys).list_arrays()),

@@ -8,6 +8,7 @@ import numpy as np
 from detnewton.id_optimizer.key_sample import NULL_KEY, KeySample
 from detnewton.id_optimizer.state import FieldNode, Regression
 from detnewton.numerics.ids.signatures import SHARE_BITS
+from detnewton.numerics.parallel import map_in_threads
 
 _MIN_PAIR_COUNT = 20
 _MIN_LINK_GAIN = 0.3
@@ -23,16 +24,17 @@ _ENTRIES_PER_ID, _FREE_ENTRY_COUNT = 3, 2**22
 
 
 def detect_structure(
-    sample: KeySample, field_sizes: list[int], list_fields: list[int]
+    sample: KeySample, field_sizes: list[int], list_fields: list[int], thread_count: int
 ) -> tuple[list[FieldNode], list[Regression]]:
     keys = sample.get_keys()
     # A field that is a list in only some files has sampled keys, but a link requires one id in every row.
     scalar_fields = [field for field, size in enumerate(field_sizes) if size > 1 and field not in list_fields]
-    pairs = {field: _pair_rows(keys[:, field]) for field in scalar_fields}
+    field_pairs = map_in_threads(_pair_rows, (keys[:, field] for field in scalar_fields), thread_count)
+    pairs = dict(zip(scalar_fields, field_pairs, strict=True))
     order = sorted((f for f in pairs if pairs[f].shape[1] >= _MIN_PAIR_COUNT), key=field_sizes.__getitem__)
     pairs = {field: pairs[field] for field in order}
     children: list[list[int | None]] = [[] for _ in field_sizes]
-    for gain, child, parent in _limit_entries(_find_links(keys, pairs, field_sizes), field_sizes):
+    for gain, child, parent in _limit_entries(_find_links(keys, pairs, field_sizes, thread_count), field_sizes):
         children[parent] += [child] if children[parent] or gain >= _MIN_NESTING_GAIN else [None, child]
     nodes = [FieldNode(field, items[0] if items else None) for field, items in enumerate(children)]
     nodes += [FieldNode(field, child) for field, items in enumerate(children) for child in items[1:]]
@@ -58,9 +60,10 @@ def _choose_predictor(scores: dict[int, float]) -> int:
     return next(field for field, score in scores.items() if score >= max(scores.values()) - _TIE_TOLERANCE)
 
 
-def _find_links(keys: np.ndarray, pairs: dict[int, np.ndarray], sizes: list[int]) -> list[tuple[float, int, int]]:
+def _find_links(keys: np.ndarray, pairs: dict[int, np.ndarray], sizes: list[int], thread_count: int) -> list[tuple[float, int, int]]:
     """Return (gain, child, parent). A further child counts only in the pairs that differ in the earlier children."""
-    agreements = {field: (keys[rows[0]] == keys[rows[1]]).T.copy() for field, rows in pairs.items()}
+    masks = map_in_threads(lambda rows: (keys[rows[0]] == keys[rows[1]]).T.copy(), pairs.values(), thread_count)
+    agreements = dict(zip(pairs, masks, strict=True))
     links, fields = [], list(pairs)
     for position, parent in enumerate(fields):
         if sizes[parent] > 2 ** (32 - SHARE_BITS):

@@ -7,6 +7,7 @@ Its payload is the number of message bytes received, so it is also the receipt b
 """
 
 import asyncio
+import mmap
 import socket
 import sys
 import time
@@ -19,6 +20,7 @@ from aiohttp import ClientWebSocketResponse, WebSocketError, WSCloseCode, WSMess
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.negotiation import MIN_PROTOCOL_VERSION
+from detnewton.numerics.tile_memory import create_mapping
 from detnewton.retrain.messages import RejectionReason
 
 MessageT = TypeVar("MessageT")
@@ -183,13 +185,17 @@ class MessageChannel(Generic[MessageT]):
             elif frame.type is not WSMsgType.PING:
                 return None
 
-    async def _receive_chunks(self, header: str, size_limit: int) -> bytes | None:
+    async def _receive_chunks(self, header: str, size_limit: int) -> bytearray | mmap.mmap | None:
         if not header.isdecimal() or len(header) > _MAX_LENGTH_DIGITS:
             raise FrameError(RejectionReason.MALFORMED, f"expected a message length, got {header[:40]!r}")
         remaining = int(header)
         if remaining > size_limit:
             raise FrameError(RejectionReason.OVERSIZED, f"message of {remaining} bytes exceeds the limit {size_limit}")
-        chunks, chunk_bytes = [], _choose_chunk_bytes(remaining)
+        try:  # A mapping takes memory only as the chunks arrive, and in huge pages.
+            message = create_mapping(remaining) if remaining > _LONG_MESSAGE_BYTES else bytearray()
+        except OSError as error:
+            raise FrameError(RejectionReason.OVERSIZED, f"cannot map a message of {remaining} bytes: {error}") from error
+        position, chunk_bytes = 0, _choose_chunk_bytes(remaining)
         while remaining:
             self._record_bulk_transfer()
             frame = await self._receive_frame()
@@ -198,9 +204,9 @@ class MessageChannel(Generic[MessageT]):
             expected_size = min(remaining, chunk_bytes)
             if frame.type is not WSMsgType.BINARY or len(frame.data) != expected_size:
                 raise FrameError(RejectionReason.MALFORMED, f"expected a binary chunk of {expected_size} bytes")
-            chunks.append(frame.data)
-            remaining -= expected_size
-        return b"".join(chunks)
+            message[position : position + expected_size] = frame.data
+            position, remaining = position + expected_size, remaining - expected_size
+        return message
 
     def _record_bulk_transfer(self) -> None:
         """Leave liveness to the heartbeats: bulk transfers congest a link, and TCP then stalls for seconds."""
