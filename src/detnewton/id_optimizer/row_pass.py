@@ -21,7 +21,7 @@ from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics.ids.block import gather_cells
 from detnewton.numerics.ids.dictionary import NULL_SLOT
-from detnewton.numerics.ids.evaluation import EvaluatedSlice, gather_panel
+from detnewton.numerics.ids.evaluation import EvaluatedSlice
 from detnewton.numerics.ids.products import add_id_margins, add_id_products
 from detnewton.numerics.ids.sparse_vectors import ParentVotes, SparseSum
 from detnewton.numerics.linear_solver import pack_symmetric
@@ -124,7 +124,7 @@ class RowPass:
             if (feature := regression.feature) == len(self._basis.scales):
                 return item.curvatures
             multipliers, addends = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-            column = (item.block.tiles[:, feature] * multipliers[feature] + addends[feature]).ravel()
+            column = item.block.get_column(feature) * multipliers[feature] + addends[feature]
             return np.asarray(column * item.curvatures)
 
         return SparseSum.from_array(*self._sum_by_id(regression.field, compute_factors))
@@ -160,7 +160,8 @@ class RowPass:
         block = item.block
         exact_centers = (self._basis.centers - block.shifts) / block.units
         centers = np.clip(exact_centers, -1e30, 1e30).astype(np.float32)
-        call_kernel("measure_extremes", block.tiles, centers, item.curvatures, deviations.view(np.int32))
+        tiles = block.tiles, block.positions
+        call_kernel("measure_extremes", *tiles, centers, item.curvatures, deviations.view(np.int32))
         rounding_errors = 2.0**-21 * (deviations + np.abs(centers)) + np.abs(exact_centers - centers)
         return np.asarray((deviations + rounding_errors) * block.units / self._basis.scales)
 
@@ -195,7 +196,8 @@ class RowPass:
         id_densities = _bound_squared_norms(item) * (_SAMPLES_PER_PENALTY / task.id_l2 / task.field_count)
         densities = np.full(len(block.weights), base_density + id_densities)
         scales = self._basis.scales * (task.dense.dimension / base_density) ** 0.5
-        call_kernel("add_squared_norms", block.tiles, *block.compute_basis_map(self._basis.centers, scales), densities)
+        basis_map = block.compute_basis_map(self._basis.centers, scales)
+        call_kernel("add_squared_norms", block.tiles, block.positions, *basis_map, densities)
         draws = np.random.default_rng(block.first_row).random(block.row_count)
         rows, count = np.empty(block.row_count, np.int64), np.empty(1, np.int64)
         call_kernel("select_rows", item.curvatures, group.scale, densities, draws, rows, count)
@@ -203,10 +205,12 @@ class RowPass:
 
     def _gather_panels(self, item: EvaluatedSlice, rows: np.ndarray, curvatures: np.ndarray) -> Iterator[np.ndarray]:
         basis_map = item.block.compute_basis_map(self._basis.centers, self._basis.scales)
-        row_count = _MIN_PANEL_ROW_COUNT * (_PANEL_CELL_COUNT // _MIN_PANEL_ROW_COUNT // self._task.dense.dimension or 1)
+        row_count = _MIN_PANEL_ROW_COUNT * (
+            _PANEL_CELL_COUNT // _MIN_PANEL_ROW_COUNT // self._task.dense.dimension or 1
+        )
         for start in range(0, len(rows), row_count):
             panel_rows = slice(start, start + row_count)
-            yield gather_panel(item.block, rows[panel_rows], np.sqrt(curvatures[panel_rows]), *basis_map)
+            yield item.block.gather_panel(rows[panel_rows], np.sqrt(curvatures[panel_rows]), basis_map)
 
 
 def _batch_samples(samples: list[_SliceSample]) -> Iterator[list[_SliceSample]]:

@@ -60,7 +60,9 @@ def _choose_predictor(scores: dict[int, float]) -> int:
     return next(field for field, score in scores.items() if score >= max(scores.values()) - _TIE_TOLERANCE)
 
 
-def _find_links(keys: np.ndarray, pairs: dict[int, np.ndarray], sizes: list[int], thread_count: int) -> list[tuple[float, int, int]]:
+def _find_links(
+    keys: np.ndarray, pairs: dict[int, np.ndarray], sizes: list[int], thread_count: int
+) -> list[tuple[float, int, int]]:
     """Return (gain, child, parent). A further child counts only in the pairs that differ in the earlier children."""
     masks = map_in_threads(lambda rows: (keys[rows[0]] == keys[rows[1]]).T.copy(), pairs.values(), thread_count)
     agreements = dict(zip(pairs, masks, strict=True))

@@ -16,7 +16,7 @@ from llvmlite import binding
 from numba import types
 from numba.extending import intrinsic
 
-from detnewton.numerics import hessian_kernel, kernels, row_kernels, store_kernel
+from detnewton.numerics import hessian_kernel, kernels, row_kernels, sketch_kernel, store_kernel
 from detnewton.numerics.compilation import create_target_machine
 from detnewton.numerics.ids.signatures import ID_KERNELS
 from detnewton.numerics.layout import MAX_AXIS_COUNT
@@ -24,11 +24,13 @@ from detnewton.numerics.libraries import LIBRARIES
 from detnewton.numerics.parquet import pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
-    "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
-    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 3, 2, 3, 3)),
-    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
-    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 2)),
+    "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
+    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 1, 3, 2, 3, 3)),
+    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
+    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
+    "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
+    "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
     "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),

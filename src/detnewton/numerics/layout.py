@@ -15,13 +15,19 @@ MAX_AXIS_COUNT = 3
 MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
+SKETCH_TAIL_SIZE = 4
+"""The distinct values that a column sketch keeps at each end."""
 KERNEL_SIGNATURES = (
-    ("store_columns", "llllddffdd"),
-    ("store_columns", "llllddffdf"),
+    ("store_columns", "lllldddffdd"),
+    ("store_columns", "lllldddffdf"),
     ("decode_chunks", "lBl"),
-    ("accumulate_gradients", "ffBdddddf"),
-    ("accumulate_hessian", "fldddffddd"),
-    ("gather_rows", "fldddd"),
+    ("accumulate_gradients", "ff?Bdddddf"),
+    ("accumulate_gradients", "ff?ddddddf"),
+    ("accumulate_hessian", "flldddffddd"),
+    ("gather_rows", "flldddd"),
+    ("summarize_columns", "flflfddd"),
+    ("sketch_column", "ffdd"),
+    ("sketch_column", "dddd"),
     ("read_footer", "Blllll"),
     ("compute_curvatures", "fdd"),
     ("mark_extreme_rows", "fld?"),

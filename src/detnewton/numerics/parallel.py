@@ -5,21 +5,56 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from functools import cache
-from typing import TypeVar
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from functools import cache, partial
+from typing import Any, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
 @cache
-def _get_executor() -> ThreadPoolExecutor:
+def _get_thread_pool() -> ThreadPoolExecutor:
     """Starting 16 threads takes longer than a pass over 5 million ids. The pool has no limit, because calls nest."""
     return ThreadPoolExecutor(sys.maxsize, "parallel")
 
 
-os.register_at_fork(after_in_child=_get_executor.cache_clear)
+os.register_at_fork(after_in_child=_get_thread_pool.cache_clear)
+
+
+class _PooledExecutor(Executor):
+    """Runs its jobs in at most `thread_count` threads of the process's pool."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._thread_count, self._running_count, self._condition = thread_count, 0, threading.Condition()
+        self._jobs = deque[tuple[Future[Any], Callable[[], Any]]]()
+
+    def submit(self, function: Callable[..., Result], /, *arguments: Any, **options: Any) -> Future[Result]:
+        future = Future[Result]()
+        with self._condition:
+            if self._running_count < self._thread_count:
+                _get_thread_pool().submit(self._run_jobs)
+                self._running_count += 1
+            self._jobs.append((future, partial(function, *arguments, **options)))
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        with self._condition:
+            self._condition.wait_for(lambda: self._running_count <= 0)
+
+    def _run_jobs(self) -> None:
+        while True:
+            with self._condition:
+                if not self._jobs:
+                    self._running_count -= 1
+                    self._condition.notify()
+                    return
+                future, job = self._jobs.popleft()
+            try:
+                future.set_result(job())
+            except BaseException as error:
+                future.set_exception(error)
+            del future, job
 
 
 def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item], thread_count: int) -> Iterator[Result]:
@@ -30,36 +65,19 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item], th
     if thread_count <= 1:
         yield from map(function, items)
         return
-    jobs: deque[tuple[Future[Result], list[Item]]] = deque()
+    with _PooledExecutor(thread_count) as executor:
+        yield from map_in_executor(function, items, thread_count, lambda: executor)
+
+
+def map_in_executor(
+    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int, get_executor: Callable[[], Executor]
+) -> Iterator[Result]:
+    """As `map_in_threads`, in threads that other callers may share. The executor is chosen for each item."""
     pending: deque[Future[Result]] = deque()
-    lock, runner_count = threading.Lock(), 0
-
-    def take_job() -> tuple[Future[Result], list[Item]] | None:
-        nonlocal runner_count
-        with lock:
-            runner_count -= not jobs
-            return jobs.popleft() if jobs else None
-
-    def run_jobs() -> None:
-        for future, arguments in iter(take_job, None):
-            try:
-                future.set_result(function(arguments.pop()))
-            except BaseException as error:
-                future.set_exception(error)
-            del future
-
-    try:
-        for item in items:
-            with lock:
-                if runner_count < thread_count:
-                    _get_executor().submit(run_jobs)
-                    runner_count += 1
-                jobs.append((Future(), [item]))
-                pending.append(jobs[-1][0])
-            del item  # `items` may wait for its memory.
-            if len(pending) >= 2 * thread_count:
-                yield pending.popleft().result()
-        while pending:
+    for item in items:
+        pending.append(get_executor().submit(function, item))
+        del item  # `items` may wait for its memory.
+        if len(pending) >= 2 * thread_count:
             yield pending.popleft().result()
-    finally:
-        wait(pending)
+    while pending:
+        yield pending.popleft().result()

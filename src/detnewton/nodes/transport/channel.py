@@ -194,7 +194,9 @@ class MessageChannel(Generic[MessageT]):
         try:  # A mapping takes memory only as the chunks arrive, and in huge pages.
             message = create_mapping(remaining) if remaining > _LONG_MESSAGE_BYTES else bytearray()
         except OSError as error:
-            raise FrameError(RejectionReason.OVERSIZED, f"cannot map a message of {remaining} bytes: {error}") from error
+            raise FrameError(
+                RejectionReason.OVERSIZED, f"cannot map a message of {remaining} bytes: {error}"
+            ) from error
         position, chunk_bytes = 0, _choose_chunk_bytes(remaining)
         while remaining:
             self._record_bulk_transfer()
