@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Storing and serving id models](id-storage.md)
 - [The gate rejected healthy id models, and published null id columns](id-gate.md)
 - [Loading and scoring ids faster](id-speed.md)
+- [Id rounds waited for the GIL, and profiles sorted every column](id-gil-handoffs.md)
 
 ## Kernels and loading
 

@@ -1,6 +1,5 @@
 """Thread parallelism whose results do not depend on the thread count."""
 
-import os
 import sys
 import threading
 from collections import deque
@@ -14,12 +13,17 @@ Result = TypeVar("Result")
 
 
 @cache
+def _create_thread_pool() -> tuple[ThreadPoolExecutor, threading.Thread]:
+    """Return a pool and its first thread. The pool has no limit, because calls nest."""
+    pool = ThreadPoolExecutor(sys.maxsize, "parallel")
+    return pool, pool.submit(threading.current_thread).result()
+
+
 def _get_thread_pool() -> ThreadPoolExecutor:
-    """Starting 16 threads takes longer than a pass over 5 million ids. The pool has no limit, because calls nest."""
-    return ThreadPoolExecutor(sys.maxsize, "parallel")
-
-
-os.register_at_fork(after_in_child=_get_thread_pool.cache_clear)
+    """Threads are reused across calls. A forked process has none of them, so it gets a new pool."""
+    if not _create_thread_pool()[1].is_alive():
+        _create_thread_pool.cache_clear()
+    return _create_thread_pool()[0]
 
 
 class _PooledExecutor(Executor):
