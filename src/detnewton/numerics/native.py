@@ -30,10 +30,12 @@ _SOURCE_MODULES = (
     "intrinsics",
     "kernels",
     "layout",
+    "limits",
     "matrix_intrinsics",
     "native",
     *(f"parquet/{name}" for name in ("checksum", "fields", "memory_access", "pages", "snappy", "thrift")),
     "row_kernels",
+    "sketch_kernel",
     "store_kernel",
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
