@@ -38,7 +38,7 @@ def get_error_message(directory, shard="shard", **settings):
         ({"y": ["4", "5", "6"]}, "column 'y' has type string, expected a numeric or boolean type"),
         ({"y": pa.array([4, 5, 6], pa.timestamp("ms"))}, "column 'y' has type timestamp[ms]"),
         ({"label": [0, 1, 2]}, "column 'label', row 3: a label must be 0/1, -1/+1 or boolean, got 2"),
-        ({"label": [0, 0.5, 1]}, "column 'label', row 2: a label must be 0/1, -1/+1 or boolean, got 0.5"),
+        ({"label": [0, 1.5, 1]}, "column 'label', row 2: a label must be 0/1, -1/+1 or boolean, got 1.5"),
         ({"label": [0, -1, 1]}, "column 'label' has both 0 and -1"),
         ({"label": [0, None, 1]}, "column 'label', row 2: the cell is null"),
         ({"w": [1.0, -2.0, 1.0]}, "column 'w', row 2: a weight must not be negative, got -2.0"),

@@ -42,19 +42,27 @@ _DESCRIPTIONS = {
     rb"ARROW1\x00|\xff\xff\xff\xff": "Arrow: give it a name that ends in .arrow",
     rb"Obj\x01": f"Avro: {_CONVERSION_ADVICE}",
     rb"ORC[\x00-\x08\x0a-\x1f\x80-\xff]|ORC(?s:..)\x00": f"ORC: {_CONVERSION_ADVICE}",
-    rb"(?:#.*\n|%b ?\r?\n)*+%b(?: qid:\d+)?[ \t]+\d+:%b(?:\s|\Z)" % ((_NUMBER,) * 3): (
-        f"in the LIBSVM format: {_CONVERSION_ADVICE}"
-    ),
-    rb"%b(?: +%b){0,2} +(?:[^\s|,]+ ?)?\|(?:[^\s|]| [^|\n]*[^|\s\d.,+-])" % (_NUMBER, _NUMBER): (
-        f"in the Vowpal Wabbit format: {_CONVERSION_ADVICE}"
-    ),
-    rb'\[?\s*\{\s*"[^"\n]*"\s*:': f"JSON: {_CONVERSION_ADVICE}",
 }
+_LINE_FORMATS = {
+    rb"%b(?: qid:\d+)?[ \t]+\d+:%b(?:\s|\Z)" % (_NUMBER, _NUMBER): "LIBSVM",
+    rb"%b(?: +%b){0,2} +(?:[^\s|,]+ ?)?\|(?:[^\s|]| [^\s|:]+[: ][^\s|])" % (_NUMBER, _NUMBER): "Vowpal Wabbit",
+    rb'\[?\s*\{\s*"[^"]*"\s*:': "JSON",
+}
+_COMPARED_LINE_COUNT = 8
+"""One line alone may be the title of a CSV file."""
 
 
 def describe_other_format(sample: bytes) -> str | None:
     """Return the format and the remedy if `sample`, the start of a supposed CSV file, has another known format."""
-    return next((text for signature, text in _DESCRIPTIONS.items() if re.match(signature, sample)), None)
+    for signature, description in _DESCRIPTIONS.items():
+        if re.match(signature, sample):
+            return description
+    lines = sample.split(b"\n", _COMPARED_LINE_COUNT)[:-1] or [sample]
+    lines = [line for line in lines if not re.fullmatch(rb"#.*|(?:%b)?\s*" % _NUMBER, line)]
+    for pattern, name in _LINE_FORMATS.items():
+        if lines and all(re.match(pattern, line) for line in lines):
+            return f"in the {name} format: {_CONVERSION_ADVICE}"
+    return None
 
 
 def resolve_part_formats(entries: Directory) -> Directory:

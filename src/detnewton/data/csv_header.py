@@ -70,10 +70,6 @@ class _HeaderCandidate(NamedTuple):
 @contextmanager
 def open_text(file: DataFile, dialect: CsvDialect) -> Iterator[pa.NativeFile]:
     """Yield the decompressed content as UTF-8, which is not validated. A byte order mark overrides `dialect`."""
-    if get_codec(file.path) == "lz4":
-        with file.open_input() as source:
-            if source.read(1) == b"\0":
-                raise InputError("it has Hadoop's LZ4 blocks, not LZ4 frames: write it with gzip or bzip2 compression")
     with file.open_stream() as source:
         prefix = source.read(len(codecs.BOM_UTF32))
     encoding = codecs.lookup(dialect.encoding or "utf-8").name
@@ -92,11 +88,7 @@ def open_text(file: DataFile, dialect: CsvDialect) -> Iterator[pa.NativeFile]:
 
 
 def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
-    with file.open_stream() as source:
-        if description := describe_other_format(source.read(_FORMAT_SAMPLE_BYTES)):
-            raise InputError(f"the content is not CSV text, but {description}")
-    if has_compression_suffix(file.path) and not get_codec(file.path):
-        raise InputError("the content is not CSV text, but compressed: decompress it, or use .gz, .bz2, .zst or .lz4")
+    _check_format(file)
     with open_text(file, dialect) as source:
         sample = source.read(_SAMPLE_BYTES)
     raw_lines = sample.splitlines(keepends=True)
@@ -119,6 +111,18 @@ def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
         line_count=header.stop_line,
         byte_count=sum(map(len, raw_lines[: header.stop_line])),
     )
+
+
+def _check_format(file: DataFile) -> None:
+    if get_codec(file.path) == "lz4":
+        with file.open_input() as source:
+            if source.read(1) == b"\0":
+                raise InputError("it has Hadoop's LZ4 blocks, not LZ4 frames: write it with gzip or bzip2 compression")
+    with file.open_stream() as source:
+        if description := describe_other_format(source.read(_FORMAT_SAMPLE_BYTES)):
+            raise InputError(f"the content is not CSV text, but {description}")
+    if has_compression_suffix(file.path) and not get_codec(file.path):
+        raise InputError("the content is not CSV text, but compressed: decompress it, or use .gz, .bz2, .zst or .lz4")
 
 
 def _find_header(lines: list[str], delimiters: str) -> _HeaderCandidate:

@@ -17,7 +17,7 @@ from detnewton.data.fingerprint import (
     hash_file,
 )
 from detnewton.data.listing import sum_weights
-from detnewton.data.names import FileFormat, get_format, validate_name
+from detnewton.data.names import FileFormat, get_format, is_part_name, validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, is_empty_file
 from detnewton.errors import InputError
@@ -198,7 +198,8 @@ def _find_fingerprint_problem(entry: StoredManifestEntry, path: str, fingerprint
         return f"is not BYTES:HASH or paged:BYTES:HASH, but {fingerprint!r}"
     block_list = (entry.blocks or {}).get(fingerprint, "") if isinstance(entry, BlockManifestEntry) else ""
     is_large = fingerprint.startswith(PAGED_PREFIX) and get_byte_count(fingerprint) > MAX_SINGLE_BLOCK_BYTES
-    needs_blocks = block_list or (is_large and get_format(path.rpartition("/")[2]) is FileFormat.PARQUET)
+    name = path.rpartition("/")[2]
+    needs_blocks = block_list or (is_large and get_format(name) is FileFormat.PARQUET and not is_part_name(name))
     if needs_blocks and not _BLOCK_LIST.fullmatch(block_list):
         return f"needs an entry in `blocks` of the form ROWS:FIRST_PAGE:STOP_PAGE:HASHES, not {block_list[:80]!r}"
     return ""

@@ -114,7 +114,7 @@ def find_files(uri: str) -> list[DataFile]:
     return files
 
 
-def describe_file(directory_uri: str, path: str, size: int, version: str, is_splittable: bool) -> DataFile:
+def describe_file(directory_uri: str, path: str, size: int, version: str, is_splittable: bool = True) -> DataFile:
     """Return a file that was listed elsewhere. An empty `path` is `directory_uri` itself.
 
     No request is sent, unless `path` is empty and only the content states the format.

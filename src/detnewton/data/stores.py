@@ -5,6 +5,7 @@ import re
 import stat
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from urllib.parse import SplitResult, urlsplit
 
@@ -16,39 +17,65 @@ from detnewton.data.names import get_format, sort_names
 from detnewton.errors import InputError
 
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
+_AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
 _BLOCK_BYTES = 8 * 2**20
 _LOCAL_BLOCK_BYTES = 2**20
 """Each stalled read holds one block, and all of them may resume at once."""
+
+
+@contextmanager
+def _translate_arrow_errors() -> Iterator[None]:
+    """Arrow quotes Azure's URLs with their SAS token, and reports Azure's refusals as a plain `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        message = _URL_QUERY.sub(r"\1", str(error))
+        if refusal := _AZURE_REFUSAL.search(message):
+            raise PermissionError(f"access is denied: {refusal[0]}") from None
+        if message != str(error):
+            raise (ConnectionError if type(error) is OSError else type(error))(message) from None
+        raise
 
 
 class _ArrowStore(FileStore):
     def __init__(self, filesystem: fs.FileSystem) -> None:
         self._filesystem = filesystem
 
+    @_translate_arrow_errors()
     def find_file(self, path: str) -> DataFile | None:
         return self._create_file(self._filesystem.get_file_info(path))
 
     def list_directory(self, path: str) -> Directory:
-        entries = self._filesystem.get_file_info(fs.FileSelector(path))
-        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries))[path]
+        return self._list_entries(path, is_recursive=False)[path]
 
     def list_tree(self, path: str) -> Callable[[str], Directory]:
         if (file := self.find_file(path)) and file.size:
             raise NotADirectoryError(path)
-        entries = self._filesystem.get_file_info(fs.FileSelector(path, recursive=True))
-        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries)).__getitem__
+        return self._list_entries(path, is_recursive=True).__getitem__
+
+    @_translate_arrow_errors()
+    def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
+        """For an absent directory of GCS, Arrow would raise the same plain `OSError` as for an outage."""
+        entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
+        if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
+            raise FileNotFoundError(f"no object has the prefix {path}/")
+        return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
         block_bytes = _LOCAL_BLOCK_BYTES if self.is_local else _BLOCK_BYTES
-        with self._filesystem.open_input_file(file.path) as source:
+        with _translate_arrow_errors(), self._filesystem.open_input_file(file.path) as source:
             for offset in range(start, stop, block_bytes):
                 yield memoryview(source.read_at(min(block_bytes, stop - offset), offset))
 
+    @_translate_arrow_errors()
     def write_file(self, path: str, content: bytes) -> None:
-        temporary_path = f"{path}.{uuid.uuid4().hex}"
+        """An object store commits an upload as a whole, and Azure cannot rename a blob."""
+        temporary_path = path if self._filesystem.type_name in ("gcs", "abfs") else f"{path}.{uuid.uuid4().hex}"
         with self._filesystem.open_output_stream(temporary_path) as sink:
             sink.write(content)
-        self._filesystem.move(temporary_path, path)
+        if temporary_path != path:
+            self._filesystem.move(temporary_path, path)
 
     def _create_file(self, entry: fs.FileInfo) -> DataFile | None:
         if not entry.is_file:

@@ -43,10 +43,12 @@ def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Eva
     role_columns, sums, histogram = get_role_columns(settings), np.zeros(3), MarginHistogram()
     roles, conventions = RoleReader(settings), set[Convention]()
     with create_executor() as executor:
-        for file in find_input_files(input_path):
+        for file in (files := find_input_files(input_path)):
             with translate_read_errors(f"file {file.path}"):
                 try:
-                    table, input_columns = open_input(model, file, settings, empty_rows=EmptyRows.OMIT)
+                    table, input_columns = open_input(
+                        model, file, settings, empty_rows=EmptyRows.OMIT, input_files=files
+                    )
                     check_columns(table, role_columns, parses_text=True)
                 except InputError:
                     if is_empty_file(file):

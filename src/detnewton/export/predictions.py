@@ -28,6 +28,7 @@ from detnewton.data.id_columns import read_id_parts
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, is_empty_file, open_table
 from detnewton.errors import InputError
+from detnewton.export.absent_columns import add_absent_columns
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
@@ -86,13 +87,14 @@ def find_input_files(input_path: str) -> list[DataFile]:
 
 
 def open_input(
-    model: Model, file: DataFile, dialect: CsvDialect, *, empty_rows: EmptyRows
+    model: Model, file: DataFile, dialect: CsvDialect, *, empty_rows: EmptyRows, input_files: Sequence[DataFile] = ()
 ) -> tuple[TableFile, list[str]]:
     """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
     numeric_names, categorical_names = model.list_input_columns()
     id_columns, lengths = list_id_columns(model.id_fields), model.scorer.vector_lengths
     names = [*numeric_names, *categorical_names, *(column.name for column in id_columns)]
     table = open_table(file, dialect, empty_rows=empty_rows, default_lengths=lengths, input_names=names)
+    table = add_absent_columns(table, model, input_files, dialect)
     for name, length in table.vector_lengths.items():
         check_vector_length(name, length, lengths)
     check_columns(table, numeric_names, categorical_names, parses_text=True)
@@ -186,7 +188,7 @@ def _score_files(
     for file in files:
         with translate_read_errors(f"file {file.path}"):
             try:
-                table, input_columns = open_input(model, file, dialect, empty_rows=empty_rows)
+                table, input_columns = open_input(model, file, dialect, empty_rows=empty_rows, input_files=files)
                 file_schema = _build_output_schema(table, keep_columns)
             except InputError:
                 # Without any schema for the output, the last file's error is raised.

@@ -26,6 +26,11 @@ def discover_pattern(location: DataLocation, marker: str) -> str | None:
 
     Beside a series, names without a number are ignored, and so are its names with a suffix that states no time.
     """
+    if location.completion != "marker":
+        raise DetnewtonError(
+            f"with snapshots.completion={location.completion!r}, no marker shows which directories are the snapshots; "
+            "set snapshot_pattern"
+        )
     patterns = {name: _derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
     if not patterns:
         return None

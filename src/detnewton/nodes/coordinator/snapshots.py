@@ -40,6 +40,10 @@ from detnewton.nodes.coordinator.series import iterate_snapshots, list_unordered
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
 _COMPLETION_ADVICE = '. If one job writes each snapshot, set snapshots.completion to "parent-marker" or "job-commit"'
+_PENDING_CAUSES = {
+    "parent-marker": "no data file, or no marker in a directory above it that is as new as its files",
+    "job-commit": "no data file, or more of them in a staging directory in it or above it",
+}
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
 """As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
@@ -241,7 +245,7 @@ class SnapshotInspector:
         The other shards must have an exact size in `manifest`, to which the workers' rows then have to add up.
         """
         config, problem = self._config, f"snapshot {name!r} has no {SUCCESS_MARKER} file yet"
-        if not (config.require_marker or config.shards or is_sent):
+        if not (config.require_marker or config.shards or is_sent) and config.completion == "marker":
             if staging_path := find_staging_path(self.location, name, files.entries):
                 raise IncompleteSnapshotError(_describe_staging(name, staging_path))
             if not manifest:
@@ -261,6 +265,8 @@ class SnapshotInspector:
                     "Spark omits it under partitionOverwriteMode=dynamic, or if it writes to a parent directory: "
                     "write it when the job has ended"
                 )
+            if config.completion != "marker":
+                raise IncompleteSnapshotError(f"{problem}, and {_PENDING_CAUSES[config.completion]}")
             raise IncompleteSnapshotError(f"{problem}, so shards may be missing; {remedy}{_COMPLETION_ADVICE}")
         exact_shards = {entry.shard for entry in manifest if not entry.is_upper_bound}
         # The path of a file in a shard's directory has more components than the shard's name.
