@@ -56,6 +56,10 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [Catalogs, and the check before publication](catalogs.md)
 - [Verifying the copies of a file](copies.md)
+- [Click rates as labels](click-rates.md)
+- [Struct fields, added columns and suffixless parts](ordinary-exports.md)
+- [Partitions without their own marker](partitions-without-markers.md)
+- [GCS and Azure on emulators](gcs-and-azure.md)
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
 - [Reading files from an object store](object-store-reads.md)

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.snapshots import find_files
+from detnewton.data.snapshots import find_files, list_snapshots
 from tests.inputs.rows import assert_optimal, encode_table, generate_table, train_model
 from tests.support.commands import run_command
 from tests.support.emulators import run_azure_emulator, run_gcs_emulator
@@ -61,6 +61,18 @@ def test_absent_directory_and_replaced_object_are_unavailable(bucket):
     bucket.put_object("replaced/a.csv", b"a,label\n1,0\n2,1\n")
     with pytest.raises(DataUnavailableError):
         file.check_unchanged()
+
+
+@pytest.mark.parametrize("is_federated", [False, True])
+def test_gcs_directories_need_no_marker_objects(tmp_path, monkeypatch, is_federated):
+    if is_federated:
+        (tmp_path / "credentials.json").write_text('{"type": "external_account"}')
+        monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(tmp_path / "credentials.json"))
+    with run_gcs_emulator() as bucket:
+        for name in (names := ["hour 1", "time=05%3A00"]):
+            bucket.put_object(f"root/{name}/a.csv", b"a,label\n")
+        assert list_snapshots(bucket.format_uri("root")) == names
+        assert list_snapshots(bucket.format_uri("")) == ["root"]
 
 
 def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import contextmanager
+from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
 from urllib.request import ProxyHandler, Request, build_opener
@@ -52,8 +53,8 @@ def _send_request(method, url, content=b"", headers=None):
 
 @contextmanager
 def run_gcs_emulator():
-    command = [sys.executable, "-m", "gcp_storage_emulator", "start", "-qM", "--default-bucket", BUCKET, "-H", HOST]
-    with _run_server(lambda port: [*command, "--port", port]) as address:
+    command = [sys.executable, "-P", str(Path(__file__).with_name("gcs_emulator.py")), HOST, BUCKET]
+    with _run_server(lambda port: [*command, port]) as address:
         query = f"endpoint_override={address}&scheme=http&retry_limit_seconds=5"
 
         def format_uri(path):

@@ -5,7 +5,7 @@ import re
 import stat
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from urllib.parse import SplitResult, urlsplit
 
@@ -84,6 +84,23 @@ class _ArrowStore(FileStore):
         return DataFile(self, entry.path, entry.size, time_ns, get_format(entry.base_name), str(time_ns))
 
 
+class _GcsStore(_ArrowStore):
+    """See journal/gcs-and-azure.md."""
+
+    def __init__(self, filesystem: fs.FileSystem, uri: SplitResult) -> None:
+        from detnewton.data.gcs_prefixes import PrefixLister
+
+        super().__init__(filesystem)
+        self._lister = None
+        with suppress(NotImplementedError):
+            self._lister = PrefixLister(uri)
+
+    def list_directory(self, path: str) -> Directory:
+        if self._lister is None:
+            return self._list_entries(path, is_recursive=True)[path]
+        return super().list_directory(path) | dict.fromkeys(self._lister.list_subdirectories(path))
+
+
 class _LocalStore(_ArrowStore):
     is_local = True
 
@@ -151,4 +168,7 @@ def _resolve_uri(uri: str) -> tuple[FileStore, str]:
         raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
     if isinstance(filesystem, fs.LocalFileSystem):
         return LOCAL_STORE, path.rstrip("/")
-    return _arrow_stores.setdefault(urlsplit(uri)._replace(path=""), _ArrowStore(filesystem)), path.rstrip("/")
+    if (key := urlsplit(uri)._replace(path="")) not in _arrow_stores:
+        is_gcs = filesystem.type_name == "gcs"
+        _arrow_stores.setdefault(key, _GcsStore(filesystem, key) if is_gcs else _ArrowStore(filesystem))
+    return _arrow_stores[key], path.rstrip("/")
