@@ -85,3 +85,11 @@ def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():
     with pytest.raises(ConnectionError, match=r"hour/a\.csv") as raised:
         list(file.read_blocks(0, 4))
     assert "sig=" not in str(raised.value)
+
+
+def test_immediate_rewrite_to_the_same_size_changes_the_version(bucket):
+    versions = set()
+    for index in range(3):
+        bucket.put_object("rewritten/a.csv", b"a,label\n%d,0\n" % index)
+        versions.add(find_files(bucket.format_uri("rewritten"))[0].version)
+    assert len(versions) == 3

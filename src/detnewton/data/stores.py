@@ -3,6 +3,7 @@
 import os
 import re
 import stat
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -19,6 +20,8 @@ from detnewton.errors import InputError
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 _URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
 _AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
+_AZURE_VERSION_SECONDS = 1.25
+"""The resolution of its modification times, plus the permitted clock skew."""
 _BLOCK_BYTES = 8 * 2**20
 _LOCAL_BLOCK_BYTES = 2**20
 """Each stalled read holds one block, and all of them may resume at once."""
@@ -60,6 +63,10 @@ class _ArrowStore(FileStore):
         entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
         if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
             raise FileNotFoundError(f"no object has the prefix {path}/")
+        if self._filesystem.type_name == "abfs":
+            # Azure states whole seconds, so a file's version identifies its content only once that second has passed.
+            newest_seconds = max((entry.mtime_ns or 0 for entry in entries), default=0) / 1e9
+            time.sleep(min(max(newest_seconds + _AZURE_VERSION_SECONDS - time.time(), 0), _AZURE_VERSION_SECONDS))
         return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
