@@ -5,7 +5,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
-from functools import partial
+from functools import partial, reduce
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -130,7 +130,10 @@ def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
     product = 0.0
     with suppress(KeyError, TypeError, OverflowError):
         for term in terms:
-            cell = row[term.name]
+            try:
+                cell = row[term.name]
+            except KeyError:
+                cell = reduce(dict.__getitem__, term.name.split("."), row)
             if isinstance(term, CategoryTerm):
                 product += term.find_coefficient(cell)
             elif cell is not None and type(cell) not in _NUMBER_TYPES:

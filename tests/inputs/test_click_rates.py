@@ -20,6 +20,7 @@ from tests.inputs.rows import encode_table, train_model, write_files
 from tests.optimizer.datasets import assert_optimal, split_rows
 from tests.optimizer.driver import Driver, Shard
 from tests.support.commands import run_command
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.loading import load_shard
 
 
@@ -89,16 +90,17 @@ def test_id_model_and_its_metrics_agree_with_scikit_learn(tmp_path):
     assert metrics["click_rate"] == pytest.approx(np.average(rates, weights=impressions))
 
 
-def test_gate_publishes_healthy_hours_and_rejects_lost_or_shuffled_clicks(tmp_path, start_cluster):
+@pytest.mark.parametrize("row_count", [3000, pytest.param(100, marks=expect_known_issue("noise is estimated by row"))])
+def test_gate_publishes_healthy_hours_and_rejects_lost_or_shuffled_clicks(tmp_path, start_cluster, row_count):
     (root := tmp_path / "root").mkdir()
     client, states = start_cluster(root, "--workers=1", replica_count=1).client, []
     for hour, change in enumerate([np.copy, np.copy, lambda rates: rates / 3, np.flip, np.copy]):
-        features, rates, impressions = generate_rates(20_000, hour)
+        features, rates, impressions = generate_rates(row_count, hour, max_impressions=10_000)
         content = encode_table(build_table(features, change(rates), impressions))
         write_files(root / f"hour-{hour}", {"a.parquet": content, "_SUCCESS": b""})
         *_, status = client.follow_retrain(client.submit_retrain(f"hour-{hour}", weight="n"), timeout_seconds=60)
         states.append(status.state)
-    assert states == ["published", "published", "rejected", "rejected", "published"]
+    check_expectation(states == ["published", "published", "rejected", "rejected", "published"], states)
 
 
 @pytest.mark.parametrize(

@@ -97,7 +97,9 @@ def _convert_mask(mask: pa.ChunkedArray) -> np.ndarray:
     return convert_to_numpy(mask.cast(pa.uint8()).combine_chunks(), np.dtype(bool), False)
 
 
-def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str, advice: str = "") -> None:
+def _check_cells(
+    is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str, advice: str = ""
+) -> None:
     if not is_valid.all() and (index := span.find_selected_row(~is_valid)) is not None:
         value = "NaN" if np.isnan(values[index]) else values[index]
         raise describe_cell(name, span, index, f"{rule}, got {value}{advice}")

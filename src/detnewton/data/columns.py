@@ -109,6 +109,8 @@ def check_filter_columns(table: TableFile, row_filter: RowFilter | None) -> None
             raise InputError(
                 f"column {name!r} of where has type {data_type}, expected text, numbers, booleans, dates or timestamps"
             )
+
+
 def _match_with_structs(table: TableFile, names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
     """A pattern that matches a struct column matches all of its fields."""
     matched = match_patterns([*names, *table.struct_types], patterns, setting)
