@@ -3,8 +3,10 @@
 import os
 import re
 import stat
+import time
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from urllib.parse import SplitResult, urlsplit
 
@@ -16,45 +18,94 @@ from detnewton.data.names import get_format, sort_names
 from detnewton.errors import InputError
 
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
+_AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
+_AZURE_VERSION_SECONDS = 1.25
+"""The resolution of its modification times, plus the permitted clock skew."""
 _BLOCK_BYTES = 8 * 2**20
 _LOCAL_BLOCK_BYTES = 2**20
 """Each stalled read holds one block, and all of them may resume at once."""
+
+
+@contextmanager
+def _translate_arrow_errors() -> Iterator[None]:
+    """Arrow quotes Azure's URLs with their SAS token, and reports Azure's refusals as a plain `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        message = _URL_QUERY.sub(r"\1", str(error))
+        if refusal := _AZURE_REFUSAL.search(message):
+            raise PermissionError(f"access is denied: {refusal[0]}") from None
+        if message != str(error):
+            raise (ConnectionError if type(error) is OSError else type(error))(message) from None
+        raise
 
 
 class _ArrowStore(FileStore):
     def __init__(self, filesystem: fs.FileSystem) -> None:
         self._filesystem = filesystem
 
+    @_translate_arrow_errors()
     def find_file(self, path: str) -> DataFile | None:
         return self._create_file(self._filesystem.get_file_info(path))
 
     def list_directory(self, path: str) -> Directory:
-        entries = self._filesystem.get_file_info(fs.FileSelector(path))
-        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries))[path]
+        return self._list_entries(path, is_recursive=False)[path]
 
     def list_tree(self, path: str) -> Callable[[str], Directory]:
         if (file := self.find_file(path)) and file.size:
             raise NotADirectoryError(path)
-        entries = self._filesystem.get_file_info(fs.FileSelector(path, recursive=True))
-        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries)).__getitem__
+        return self._list_entries(path, is_recursive=True).__getitem__
+
+    @_translate_arrow_errors()
+    def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
+        """For an absent directory of GCS, Arrow would raise the same plain `OSError` as for an outage."""
+        entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
+        if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
+            raise FileNotFoundError(f"no object has the prefix {path}/")
+        if self._filesystem.type_name == "abfs":
+            # Azure states whole seconds, so a file's version identifies its content only once that second has passed.
+            newest_seconds = max((entry.mtime_ns or 0 for entry in entries), default=0) / 1e9
+            time.sleep(min(max(newest_seconds + _AZURE_VERSION_SECONDS - time.time(), 0), _AZURE_VERSION_SECONDS))
+        return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
         block_bytes = _LOCAL_BLOCK_BYTES if self.is_local else _BLOCK_BYTES
-        with self._filesystem.open_input_file(file.path) as source:
+        with _translate_arrow_errors(), self._filesystem.open_input_file(file.path) as source:
             for offset in range(start, stop, block_bytes):
                 yield memoryview(source.read_at(min(block_bytes, stop - offset), offset))
 
+    @_translate_arrow_errors()
     def write_file(self, path: str, content: bytes) -> None:
-        temporary_path = f"{path}.{uuid.uuid4().hex}"
+        """An object store commits an upload as a whole, and Azure cannot rename a blob."""
+        temporary_path = path if self._filesystem.type_name in ("gcs", "abfs") else f"{path}.{uuid.uuid4().hex}"
         with self._filesystem.open_output_stream(temporary_path) as sink:
             sink.write(content)
-        self._filesystem.move(temporary_path, path)
+        if temporary_path != path:
+            self._filesystem.move(temporary_path, path)
 
     def _create_file(self, entry: fs.FileInfo) -> DataFile | None:
         if not entry.is_file:
             return None
         time_ns = entry.mtime_ns or 0
         return DataFile(self, entry.path, entry.size, time_ns, get_format(entry.base_name), str(time_ns))
+
+
+class _GcsStore(_ArrowStore):
+    """See journal/gcs-and-azure.md."""
+
+    def __init__(self, filesystem: fs.FileSystem, uri: SplitResult) -> None:
+        from detnewton.data.gcs_prefixes import PrefixLister
+
+        super().__init__(filesystem)
+        self._lister = None
+        with suppress(NotImplementedError):
+            self._lister = PrefixLister(uri)
+
+    def list_directory(self, path: str) -> Directory:
+        if self._lister is None:
+            return self._list_entries(path, is_recursive=True)[path]
+        return super().list_directory(path) | dict.fromkeys(self._lister.list_subdirectories(path))
 
 
 class _LocalStore(_ArrowStore):
@@ -124,4 +175,7 @@ def _resolve_uri(uri: str) -> tuple[FileStore, str]:
         raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
     if isinstance(filesystem, fs.LocalFileSystem):
         return LOCAL_STORE, path.rstrip("/")
-    return _arrow_stores.setdefault(urlsplit(uri)._replace(path=""), _ArrowStore(filesystem)), path.rstrip("/")
+    if (key := urlsplit(uri)._replace(path="")) not in _arrow_stores:
+        is_gcs = filesystem.type_name == "gcs"
+        _arrow_stores.setdefault(key, _GcsStore(filesystem, key) if is_gcs else _ArrowStore(filesystem))
+    return _arrow_stores[key], path.rstrip("/")
