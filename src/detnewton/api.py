@@ -78,6 +78,8 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     """The snapshot's shards. If omitted, the coordinator derives them from the files or the configuration."""
     initial_model: Model | None = None
     """Replaces the published model as the warm start. It is not part of the retrain id."""
+    baseline_version: Annotated[int, Meta(ge=0, le=MAX_VERSION)] | None = None
+    """For a candidate: replaces the model in service in the warm start, the gate and `served_evaluation`. 0 is none."""
     allow_older: bool = False
     """Accept the snapshot although a newer one is published or queued, and let its model replace the newer one."""
     allow_label_change: bool = False
@@ -174,6 +176,12 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
 class RetrainList(msgspec.Struct, frozen=True):
     retrains: list[RetrainStatus]
     """Newest first."""
+
+
+class SnapshotList(msgspec.Struct, frozen=True):
+    snapshots: list[str]
+    """Oldest first, including incomplete ones."""
+    pattern: str
 
 
 class VersionOrigin(enum.StrEnum):

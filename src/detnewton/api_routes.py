@@ -24,6 +24,8 @@ from detnewton.api import (
     RetrainStatus,
     ScheduleStatus,
     SiteRequest,
+    SnapshotList,
+    SnapshotName,
     SuspendedSites,
     VersionList,
     VersionRequest,
@@ -99,6 +101,12 @@ class RetrainListQuery(msgspec.Struct, frozen=True):
     model: Annotated[ModelName, Meta(description="List only this model's retrains.")] | None = None
 
 
+class SnapshotListQuery(msgspec.Struct, frozen=True):
+    first: Annotated[SnapshotName, Meta(description="List no older snapshot.")] | None = None
+    last: Annotated[SnapshotName, Meta(description="List no newer snapshot.")] | None = None
+    pattern: Annotated[str, Meta(max_length=200, description="Orders the names; derived by default.")] | None = None
+
+
 class VersionListQuery(msgspec.Struct, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
     before: Annotated[int, Meta(ge=1, le=MAX_VERSION, description="List only lower versions.")] | None = None
@@ -132,6 +140,8 @@ ROUTES = (
           "Fail an unfinished retrain", RetrainStatus, query_type=WriteQuery),
     Route("override_gate", "POST", "/v1/retrains/{id}/override", Access.OPERATOR,
           "Publish a rejected retrain's model as a higher version", Model, query_type=WriteQuery),
+    Route("list_snapshots", "GET", "/v1/snapshots", Access.OPERATOR,
+          "List a range of the snapshots in the root", SnapshotList, query_type=SnapshotListQuery),
     Route("list_versions", "GET", "/v1/models", Access.READER,
           "List one model's versions", VersionList, query_type=VersionListQuery),
     Route("get_published_model", "GET", "/v1/models/published", Access.READER,

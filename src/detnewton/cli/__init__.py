@@ -14,6 +14,7 @@ COMMANDS = {
     "train": "Train one model on a temporary local cluster",
     "sweep": "Compare penalties on held-out rows",
     "evaluate": "Measure a model on labelled data",
+    "backtest": "Train on each snapshot of a range and score the next",
     "predict": "Score a file with a model",
     "generate": "Write seeded synthetic click data",
     "cluster": "Run a local cluster in the foreground",

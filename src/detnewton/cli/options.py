@@ -108,15 +108,19 @@ def add_pool_options(parser: argparse.ArgumentParser) -> None:
 
 
 def check_output_path(path: Path) -> None:
-    if path.exists() and not path.is_file():
-        raise InputError(f"cannot write {path}: it is not a regular file")
+    check_writable_path(path)
     if path.exists() and parse_file_name(path.name)[1]:
         raise InputError(f"the model's JSON would replace the data file {path}: pass another --output")
+
+
+def check_writable_path(path: Path) -> None:
+    if path.exists() and not path.is_file():
+        raise InputError(f"cannot write {path}: it is not a regular file")
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK | os.X_OK)):
         raise InputError(f"cannot write {path}: {path.parent} is not a writable directory")
 
 
-def _split_list(text: str) -> list[str]:
+def split_list(text: str) -> list[str]:
     return text.split(",")
 
 
@@ -155,9 +159,9 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
         ("--ids", "the same for text, integer or list columns with any number of values, each with a coefficient"),
         ("--bucket", "the same for numeric features that also get a coefficient for each quantile bucket"),
     ):
-        group.add_argument(option, type=_split_list, action="extend", metavar="PATTERNS", help=text)
+        group.add_argument(option, type=split_list, action="extend", metavar="PATTERNS", help=text)
     group.add_argument(
-        "--cross", type=_split_list, action="extend", metavar="A:B", help="a coefficient for each pair of values"
+        "--cross", type=split_list, action="extend", metavar="A:B", help="a coefficient for each pair of values"
     )
     group.add_argument(
         "--missing", choices=["indicator"], help="a null or NaN cell becomes 0, and sets an indicator feature"
@@ -220,7 +224,7 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
     )
     group.add_argument(
         "--segments",
-        type=_split_list,
+        type=split_list,
         action="extend",
         metavar="COLUMNS",
         help="comma-separated columns that are not features, but whose clicks the gate checks by value",

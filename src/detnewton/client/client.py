@@ -177,6 +177,13 @@ class Client:
         """Return the recent retrains of every model, newest first."""
         return self._pool.read("/v1/retrains", {"limit": limit}).decode(api.RetrainList).retrains
 
+    def list_snapshots(
+        self, first: str | None = None, last: str | None = None, pattern: str | None = None
+    ) -> api.SnapshotList:
+        """Return the snapshots in the cluster's root from `first` to `last`, inclusive."""
+        query = {"first": first, "last": last, "pattern": pattern}
+        return self._pool.read("/v1/snapshots", query).decode(api.SnapshotList)
+
     def cancel_retrain(self, retrain_id: str) -> api.RetrainStatus:
         return self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/cancel").decode(api.RetrainStatus)
 

@@ -12,7 +12,7 @@ from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
-from detnewton.data.snapshots import DataFile, find_files, resolve_uri
+from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
@@ -71,6 +71,13 @@ def prepare_source(
         return Source(os.path.dirname(path), name, files)
     scratch_path.symlink_to(path)
     return Source(str(scratch_directory), scratch_name, files)
+
+
+def describe_source(root: str, snapshot: str) -> Source:
+    """Return a snapshot that is already under a data root."""
+    store, path = resolve_uri(root)
+    with translate_path_errors():
+        return Source(path if store.is_local else root, snapshot, find_files(get_snapshot_uri(root, snapshot)))
 
 
 def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import structs
 
@@ -19,6 +19,9 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Evaluation, RetrainState
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
+
+if TYPE_CHECKING:
+    from detnewton.cluster.source import Source
 
 HEALTH_CHECK_SECONDS = 0.5
 
@@ -103,11 +106,7 @@ def open_trainer(
     check_separation(Path(location), state_directory)
     # The gate skips unfit older snapshots. The model of a rejected retrain is returned too.
     settings = structs.replace(settings, minimum_coverage=1.0, gate=settings.window > 1)
-    overrides: dict[str, dict[str, object]] = {"snapshots": {"trust_listing": True, "independent_windows": True}}
-    if state_directory is None:
-        overrides["history"] = {"max_vector_bytes": 0}
-    if memory_limit is not None:
-        overrides["worker"] = {"memory_limit": memory_limit}
+    overrides = _build_overrides(memory_limit, is_temporary=state_directory is None, independent_windows=True)
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
         try:
@@ -117,6 +116,62 @@ def open_trainer(
             from detnewton.data.encoding_advice import extend_advice
 
             raise extend_advice(error, str(location), settings) from None
+
+
+@dataclass(frozen=True)
+class SeriesTrainer:
+    """Trains candidates of any snapshots of one root. The workers keep their rows between them."""
+
+    cluster: LocalCluster
+    snapshot_pattern: str | None
+
+    def run_candidate(
+        self, snapshot: str, baseline_version: int, on_status: Callable[[RetrainStatus], None]
+    ) -> RetrainStatus:
+        """Return the final status. The coefficient files of the versions below `baseline_version` are removed."""
+        cluster, client = self.cluster, self.cluster.client
+
+        def submit_retrain() -> str:
+            if baseline_version:
+                client.prune_coefficients(baseline_version)
+            return client.submit_retrain(
+                snapshot, publish=False, baseline_version=baseline_version, snapshot_pattern=self.snapshot_pattern
+            )
+
+        return _follow_retrain(cluster, _call_with_retries(cluster, submit_retrain), StallDetector([]), on_status)
+
+
+@contextlib.contextmanager
+def open_series_trainer(
+    root: str,
+    first_snapshot: str,
+    snapshot_pattern: str | None,
+    settings: TrainingSettings,
+    worker_count: int | None = None,
+    memory_limit: int | None = None,
+) -> Iterator[SeriesTrainer]:
+    """The default `worker_count` follows from the size of `first_snapshot`."""
+    from detnewton.cluster.source import describe_source
+
+    source = describe_source(root, first_snapshot)
+    overrides = _build_overrides(memory_limit, is_temporary=True, independent_windows=False)
+    topology = Topology(replica_count=1, pool_size=worker_count, training=settings, overrides=overrides)
+    with open_local_cluster(topology, None) as cluster:
+        _start_pool(cluster, source)
+        yield SeriesTrainer(cluster, snapshot_pattern)
+
+
+def _build_overrides(
+    memory_limit: int | None, *, is_temporary: bool, independent_windows: bool
+) -> dict[str, dict[str, object]]:
+    overrides: dict[str, dict[str, object]] = {
+        "snapshots": {"trust_listing": True, "independent_windows": independent_windows}
+    }
+    if is_temporary:
+        overrides["history"] = {"max_vector_bytes": 0}
+    if memory_limit is not None:
+        overrides["worker"] = {"memory_limit": memory_limit}
+    return overrides
 
 
 def _provide_coefficients(cluster: LocalCluster, model: Model) -> None:
@@ -133,12 +188,20 @@ def _provide_coefficients(cluster: LocalCluster, model: Model) -> None:
 def _start_nodes(cluster: LocalCluster, location: str, snapshot_pattern: str | None) -> tuple[str, list[str]]:
     """Return the name of the snapshot that `location` is, and the paths of its local files."""
     # This module loads pyarrow. It is imported late, so that the launchers start meanwhile.
-    from detnewton.cluster.source import choose_worker_count, prepare_source
+    from detnewton.cluster.source import prepare_source
 
     pool_size = cluster.topology.pool_size
     source = prepare_source(
         location, pool_size, cluster.state.scratch_directory, cluster.topology.training, snapshot_pattern
     )
+    _start_pool(cluster, source)
+    return source.snapshot, [file.path for file in source.files if file.is_local]
+
+
+def _start_pool(cluster: LocalCluster, source: "Source") -> None:
+    from detnewton.cluster.source import choose_worker_count
+
+    pool_size = cluster.topology.pool_size
     worker_count = pool_size or choose_worker_count(source.files, cluster.topology.training)
     is_divisible = any(file.is_splittable for file in source.files)
     busy_count = worker_count if is_divisible else min(worker_count, len(source.files))
@@ -146,7 +209,6 @@ def _start_nodes(cluster: LocalCluster, location: str, snapshot_pattern: str | N
     cluster.start_workers(cluster.topology.plan_pool(pool_size or busy_count, busy_count))
     # A retrain allocates its splits among the workers that are connected when it starts.
     cluster.wait_until_ready()
-    return source.snapshot, [file.path for file in source.files if file.is_local]
 
 
 def _follow_retrain(

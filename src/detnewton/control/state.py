@@ -53,6 +53,8 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     priority: int = 0
     manifest: list[ManifestEntry] = []
     initial_model: Model | None = None
+    baseline_version: int | None = None
+    """Replaces the model in service for a candidate. 0 stands for no model."""
     markers: tuple[str, ...] = ("",)
     """Any one of these files completes the snapshot. The empty name stands for the rules of `[snapshots]`."""
     option_names: tuple[str, ...] = ()
@@ -62,6 +64,8 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
         settings = msgspec.structs.asdict(reserve_columns(self.settings, set()))  # It normalizes `reserved_columns`.
         changed = sorted((name, value) for name, value in settings.items() if value != _DEFAULT_SETTINGS[name])
+        if self.baseline_version is not None:
+            changed.append(("baseline_version", self.baseline_version))
         return compute_digest(encode_value((self.model, self.snapshot, self.publish, changed)))[:24]
 
 

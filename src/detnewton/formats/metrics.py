@@ -2,8 +2,10 @@
 
 import numpy as np
 
-from detnewton.formats.reports import Metrics
+from detnewton.formats.reports import CalibrationBin, Metrics
 from detnewton.numerics.metrics import compute_auc, compute_class_weights, compute_entropy
+
+CALIBRATION_BIN_COUNT = 10
 
 
 def compute_metrics(statistics: np.ndarray) -> Metrics:
@@ -17,3 +19,15 @@ def compute_metrics(statistics: np.ndarray) -> Metrics:
         calibration=float(statistics[2]) / click_weight if click_weight > 0 else None,
         auc=compute_auc(statistics) if has_both_classes else None,
     )
+
+
+def build_calibration_bins(weights: np.ndarray, predicted: np.ndarray, actual: np.ndarray) -> list[CalibrationBin]:
+    """Merge finer bins, given as their weights and click sums by ascending prediction, to about equal weights."""
+    quantiles = CALIBRATION_BIN_COUNT * (np.cumsum(weights) - weights / 2) / weights.sum()
+    indices = np.minimum(quantiles, CALIBRATION_BIN_COUNT - 1).astype(np.intp)
+    totals = np.transpose([np.bincount(indices, values) for values in (weights, predicted, actual)])
+    return [
+        CalibrationBin(weight_sum=weight, predicted_rate=predicted_clicks / weight, click_rate=clicks / weight)
+        for weight, predicted_clicks, clicks in totals.tolist()
+        if weight > 0
+    ]

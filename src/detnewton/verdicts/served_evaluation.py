@@ -3,11 +3,9 @@
 import msgspec
 import numpy as np
 
-from detnewton.formats.metrics import compute_metrics
-from detnewton.formats.reports import CalibrationBin, ServedEvaluation
+from detnewton.formats.metrics import build_calibration_bins, compute_metrics
+from detnewton.formats.reports import ServedEvaluation
 from detnewton.verdicts.review import Review
-
-CALIBRATION_BIN_COUNT = 10
 
 
 def evaluate_served_model(review: Review) -> ServedEvaluation | None:
@@ -19,9 +17,6 @@ def evaluate_served_model(review: Review) -> ServedEvaluation | None:
     histograms = sums.histograms.reshape(3, -1).astype(np.float64)
     non_clicks, clicks, predicted_clicks = histograms / histograms[:2].sum()
     metrics = compute_metrics(np.hstack([sums.row_count, sums.log_loss, sums.predicted_rate, non_clicks, clicks]))
-    shares = non_clicks + clicks
-    quantiles = np.minimum(CALIBRATION_BIN_COUNT * (np.cumsum(shares) - shares / 2), CALIBRATION_BIN_COUNT - 1)
-    totals = [np.bincount(quantiles.astype(np.intp), values) for values in (shares, predicted_clicks, clicks)]
     return ServedEvaluation(
         **msgspec.structs.asdict(metrics),
         row_count=sums.row_count,
@@ -31,11 +26,7 @@ def evaluate_served_model(review: Review) -> ServedEvaluation | None:
         weight_sum=sums.weight_sum,
         is_in_sample=review.keys[0] in review.baseline.served.keys,
         is_estimate=sums.is_estimate,
-        calibration_bins=[
-            CalibrationBin(
-                weight_sum=share * sums.weight_sum, predicted_rate=predicted / share, click_rate=actual / share
-            )
-            for share, predicted, actual in np.transpose(totals).tolist()
-            if share > 0
-        ],
+        calibration_bins=build_calibration_bins(
+            *sums.weight_sum * np.array([non_clicks + clicks, predicted_clicks, clicks])
+        ),
     )

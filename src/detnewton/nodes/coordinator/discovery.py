@@ -26,19 +26,26 @@ def discover_pattern(location: DataLocation, marker: str) -> str | None:
 
     Beside a series, names without a number are ignored, and so are its names with a suffix that states no time.
     """
-    patterns = {name: _derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
+    patterns = {name: derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
     if not patterns:
         return None
-    for pattern in filter(None, patterns.values()):
-        if all(other == pattern or _is_ignored(name, other, pattern) for name, other in patterns.items()):
-            return pattern
+    if pattern := select_series_pattern(patterns):
+        return pattern
     raise DetnewtonError(
         f"the names of the directories with a {marker} file, such as {', '.join(map(repr, sorted(patterns)[:3]))}, "
         "do not identify one series of snapshots and its order; set snapshot_pattern"
     )
 
 
-def _derive_snapshot_pattern(name: str) -> str | None:
+def select_series_pattern(patterns: dict[str, str | None]) -> str | None:
+    """`patterns` has each directory's own. Return None unless they form one series."""
+    for pattern in filter(None, patterns.values()):
+        if all(other == pattern or _is_ignored(name, other, pattern) for name, other in patterns.items()):
+            return pattern
+    return None
+
+
+def derive_snapshot_pattern(name: str) -> str | None:
     """A nested directory may be a shard with its own marker, unless its name is a time."""
     pattern = derive_pattern(name)
     if pattern is None or "/" not in name:
@@ -68,7 +75,7 @@ def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -
             examples = list(_iterate_marked_examples(location, marker, path)) if "%N" in mask else []
         yield from examples
         # The marker of a shard says nothing about the level of the snapshots, which an older directory may show.
-        if examples and (mask in shard_masks or examples == [path] or any(map(_derive_snapshot_pattern, examples))):
+        if examples and (mask in shard_masks or examples == [path] or any(map(derive_snapshot_pattern, examples))):
             found_masks.add(mask)
         elif examples:
             shard_masks.add(mask)

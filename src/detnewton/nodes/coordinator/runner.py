@@ -160,7 +160,8 @@ class RetrainRunner:
             next_version = await term.log.get_next_version()
             arguments = retrain.id, (attempt.version or next_version) - 1, request.model, not request.publish
             resume, window = await asyncio.gather(
-                term.log.load_resume_state(*arguments, is_head_current=True), files.wait_for_window()
+                term.log.load_resume_state(*arguments, is_head_current=True, baseline_version=request.baseline_version),
+                files.wait_for_window(),
             )
             if window is None or files.listing is None:
                 return

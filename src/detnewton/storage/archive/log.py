@@ -169,19 +169,25 @@ class VersionLog:
         is_candidate: bool = False,
         *,
         is_head_current: bool = False,
+        baseline_version: int | None = None,
     ) -> ResumeState:
         """Return what the leader needs to start `retrain_id`, or to resume it from a round above `after_version`.
 
         If no replica can supply the retrain's checkpoint or one of its inputs, it is omitted and the retrain restarts.
+        `baseline_version` replaces the published version; 0 stands for none.
         """
         latest = self.get_channel(Channel.HEAD) if is_head_current else await self.confirm_head()
         published = self.get_channel(Channel.PUBLISHED, model_name)
         state = latest.get_state(model_name) if latest else ModelState()
         previous, current = state.published_checkpoint, state.get_checkpoint(is_candidate)
+        if baseline_version is not None:
+            published = await self.read_version(baseline_version) if baseline_version else None
+            previous = published.get_state(model_name).get_checkpoint(published.is_candidate) if published else None
         if current and (current.retrain_id != retrain_id or current.is_final or current.version <= after_version):
             current = None
         previous_checkpoint, previous_reference_blob = await self._read_checkpoint(previous)
-        if previous_checkpoint is None and published is not None:  # The one before the renewal has the same baseline.
+        if previous_checkpoint is None and published is not None and baseline_version is None:
+            # The one before the renewal has the same baseline.
             original = published.get_state(model_name).published_checkpoint
             previous_checkpoint, previous_reference_blob = await self._read_checkpoint(original)
         if previous_checkpoint is None and previous is not None:

@@ -45,6 +45,7 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
     models.list_versions,
     retrains.get_retrain,
     retrains.list_retrains,
+    retrains.list_snapshots,
     retrains.get_schedule,
     monitoring.get_status,
     monitoring.get_liveness,

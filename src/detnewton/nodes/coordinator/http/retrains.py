@@ -1,5 +1,6 @@
 """Handlers for retrains and the schedule."""
 
+import asyncio
 import math
 import time
 
@@ -15,19 +16,24 @@ from detnewton.api import (
     RetrainRequest,
 )
 from detnewton.api_routes import RetrainQuery
-from detnewton.concurrency.tasks import wait_for_event
+from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
 from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
 from detnewton.control.order import find_last_occurrence, resolve_snapshot
 from detnewton.control.schedule import get_priority, list_schedules
 from detnewton.control.state import TrainingRequest
+from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER, validate_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
+from detnewton.nodes.coordinator.listing import LISTING_TIMEOUT_SECONDS
+from detnewton.nodes.coordinator.retrain_lookup import read_converged_entry
+from detnewton.nodes.coordinator.snapshot_range import list_snapshot_range
+from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.coordinator.status import (
     describe_retrain,
     describe_schedule,
@@ -64,6 +70,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         priority=get_priority(body.model, body.publish),
         manifest=sorted(body.manifest or [], key=lambda entry: entry.shard),
         initial_model=body.initial_model,
+        baseline_version=await _resolve_baseline_version(body, term),
         markers=("", *sorted({schedule.marker for schedule in schedules} - {"", SUCCESS_MARKER})),
         option_names=tuple(name for name in TrainingSettings.__struct_fields__ if name in call.given_names),
     )
@@ -75,6 +82,17 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         )
     command = SubmitRetrain(request, "", body.allow_older, body.allow_label_change, revision=call.query.revision)
     return create_json_response(RetrainCreated(await operations.submit_retrain(term, command)))
+
+
+async def _resolve_baseline_version(body: RetrainRequest, term: LeaderTerm) -> int | None:
+    if body.baseline_version is not None and body.publish:
+        raise InputError("baseline_version needs publish = false: a publication is compared with the model in service")
+    if not body.baseline_version:
+        return body.baseline_version
+    entry = await read_converged_entry(term.log, body.baseline_version)
+    if entry.model_name != body.model:
+        raise InputError(f"baseline_version {entry.version} belongs to model {entry.model_name!r}, not {body.model!r}")
+    return entry.version
 
 
 def _validate_column_names(settings: TrainingSettings) -> None:
@@ -112,6 +130,17 @@ async def list_retrains(call: Call) -> web.Response:
     return create_json_response(
         RetrainList(await read_recent_retrains(call.replica, call.query.limit, call.query.model))
     )
+
+
+async def list_snapshots(call: Call) -> web.Response:
+    config, query = call.replica.config.snapshots, call.query
+    if not config.has_root:
+        raise InputError("the cluster has no snapshots.root to list; name the snapshots (--snapshots)")
+    listing = run_in_daemon_thread(list_snapshot_range, create_location(config), query.first, query.last, query.pattern)
+    try:
+        return create_json_response(await asyncio.wait_for(listing, LISTING_TIMEOUT_SECONDS))
+    except (DataUnavailableError, TimeoutError) as error:
+        raise ApiError(ErrorCode.UNAVAILABLE, f"cannot list the snapshots: {str(error) or 'timeout'}") from error
 
 
 async def cancel_retrain(call: Call, term: LeaderTerm) -> web.Response:
