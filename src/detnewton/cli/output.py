@@ -9,6 +9,8 @@ import msgspec
 
 def escape_text(text: str) -> str:
     """Escape control characters other than newlines, so that names from data cannot drive the terminal."""
+    if text.isprintable():
+        return text
     return "".join(char if char.isprintable() or char == "\n" else repr(char)[1:-1] for char in text)
 
 

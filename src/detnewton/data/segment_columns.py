@@ -26,7 +26,7 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         if part.selection:
             kept_indices = {index for index in kept_indices if counts[index]}
         kept_values = (value for index, value in enumerate(values) if index in kept_indices)
-        texts = list(map(_format_value, kept_values))
+        texts = list(map(format_segment_value, kept_values))
         codes = np.full(len(counts), len(texts), np.uint8)
         codes[sorted(kept_indices)] = np.arange(len(texts))
         names = [f"{name}={json.dumps(text[:_MAX_VALUE_LENGTH], ensure_ascii=False)}" for text in texts]
@@ -36,7 +36,7 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         yield SegmentColumn(names, row_codes)
 
 
-def _format_value(cell: object) -> str:
+def format_segment_value(cell: object) -> str:
     """Return the identity of a category, which does not depend on the file's type, or else the text of `cell`."""
     try:
         return canonicalize_category(format_cell(cell), CategoryType.TEXT)

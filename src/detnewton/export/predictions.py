@@ -86,23 +86,32 @@ def find_input_files(input_path: str) -> list[DataFile]:
 
 
 def open_input(
-    model: Model, file: DataFile, dialect: CsvDialect, *, empty_rows: EmptyRows
+    models: Sequence[Model], file: DataFile, dialect: CsvDialect, *, empty_rows: EmptyRows
 ) -> tuple[TableFile, list[str]]:
     """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
-    numeric_names, categorical_names = model.list_input_columns()
-    id_columns, lengths = list_id_columns(model.id_fields), model.scorer.vector_lengths
-    names = [*numeric_names, *categorical_names, *(column.name for column in id_columns)]
+    names = list(dict.fromkeys(name for model in models for name in _list_input_names(model)))
+    lengths = {name: length for model in models for name, length in model.scorer.vector_lengths.items()}
     table = open_table(file, dialect, empty_rows=empty_rows, default_lengths=lengths, input_names=names)
-    for name, length in table.vector_lengths.items():
-        check_vector_length(name, length, lengths)
-    check_columns(table, numeric_names, categorical_names, parses_text=True)
-    check_id_columns(table, id_columns)
-    check_categorical_elements(table, (term.name for term in model.scorer.category_terms if term.column.category_type))
+    for model in models:
+        _check_input(model, table)
     return table, names
 
 
+def _list_input_names(model: Model) -> list[str]:
+    numeric_names, categorical_names = model.list_input_columns()
+    return [*numeric_names, *categorical_names, *(column.name for column in list_id_columns(model.id_fields))]
+
+
+def _check_input(model: Model, table: TableFile) -> None:
+    for name, length in table.vector_lengths.items():
+        check_vector_length(name, length, model.scorer.vector_lengths)
+    check_columns(table, *model.list_input_columns(), parses_text=True)
+    check_id_columns(table, list_id_columns(model.id_fields))
+    check_categorical_elements(table, (term.name for term in model.scorer.category_terms if term.column.category_type))
+
+
 def read_consistent_spans(
-    model: Model, file: DataFile, table: TableFile, names: list[str], conventions: set[Convention]
+    models: Sequence[Model], file: DataFile, table: TableFile, names: list[str], conventions: set[Convention]
 ) -> Iterator[RowSpan]:
     """Once a span is processed, add its conventions to those of earlier files. Raise `InputError` if they conflict.
 
@@ -112,7 +121,7 @@ def read_consistent_spans(
         yield span
         conventions |= span.get_context().conventions
         check_conventions(conventions)
-        for name in model.scorer.decimal_comma_columns:
+        for name in (name for model in models for name in model.scorer.decimal_comma_columns):
             if (point := Convention(ConventionKind.DECIMAL, name, ".")) in conventions:
                 raise InputError(describe_contradiction(point, ","))
     # A new hard link or mode updates the change time too.
@@ -186,14 +195,14 @@ def _score_files(
     for file in files:
         with translate_read_errors(f"file {file.path}"):
             try:
-                table, input_columns = open_input(model, file, dialect, empty_rows=empty_rows)
+                table, input_columns = open_input([model], file, dialect, empty_rows=empty_rows)
                 file_schema = _build_output_schema(table, keep_columns)
             except InputError:
                 # Without any schema for the output, the last file's error is raised.
                 if (file_schema is not None or file is not files[-1]) and is_empty_file(file):
                     continue
                 raise
-            for span in read_consistent_spans(model, file, table, input_columns + keep_columns, conventions):
+            for span in read_consistent_spans([model], file, table, input_columns + keep_columns, conventions):
                 if schema is None:
                     schema = file_schema
                     yield pa.Table.from_batches([], schema)

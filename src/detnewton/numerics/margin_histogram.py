@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from detnewton.numerics.metrics import split_by_class
+
 MAX_BIN_COUNT = 2**20
 
 
@@ -19,10 +21,9 @@ class MarginHistogram:
         """The first entry of each list holds the bins, and the others hold rows that are not merged yet."""
         self._pending_row_count = 0
 
-    def add_rows(self, margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray) -> None:
-        magnitudes = np.abs(margins).view(np.int64)
-        self._keys.append(np.where(margins < 0, -magnitudes, magnitudes) >> self._dropped_bit_count)
-        self._weights.append(np.array([weights * ~is_click, weights * is_click]))
+    def add_rows(self, margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> None:
+        self._keys.append(self._compute_keys(margins))
+        self._weights.append(split_by_class(labels, weights))
         self._pending_row_count += len(margins)
         if self._pending_row_count >= self._max_bin_count:
             self.compute_weights()
@@ -39,3 +40,15 @@ class MarginHistogram:
         weights = np.array([np.bincount(bin_indices, row) for row in np.hstack(self._weights)])
         self._keys, self._weights, self._pending_row_count = [keys[is_first]], [weights], 0
         return weights
+
+    def find_bins(self, margins: np.ndarray) -> np.ndarray:
+        """Return the number of bins below each of `margins`, in the last result of `compute_weights`."""
+        keys = self._compute_keys(margins)
+        order, indices = keys.argsort(), np.empty_like(keys)  # Searching in ascending order avoids cache misses.
+        indices[order] = self._keys[0].searchsorted(keys[order])
+        return indices
+
+    def _compute_keys(self, margins: np.ndarray) -> np.ndarray:
+        magnitudes = np.abs(margins).view(np.int64)
+        keys: np.ndarray = np.where(margins < 0, -magnitudes, magnitudes) >> self._dropped_bit_count
+        return keys

@@ -39,14 +39,30 @@ def compute_statistics(
     margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, bins: MarginBins, bin_center: float
 ) -> np.ndarray:
     """Return one model's statistics."""
-    indices = bins.find_indices(margins - bin_center) + bins.count * (labels > 0)
-    return np.concatenate([compute_sums(margins, labels, weights), np.bincount(indices, weights, 2 * bins.count)])
+    histograms = sum_by_class(bins.find_indices(margins - bin_center), labels, weights, bins.count)
+    return np.concatenate([compute_sums(margins, labels, weights), histograms])
+
+
+def split_by_class(labels: np.ndarray, weights: np.ndarray) -> np.ndarray:
+    """Return each row's weight as a non-click and as a click, (2, row_count). A label may be a click rate."""
+    click_weights = weights * labels
+    return np.array([weights - click_weights, click_weights])
+
+
+def sum_by_class(indices: np.ndarray, labels: np.ndarray, weights: np.ndarray, bin_count: int) -> np.ndarray:
+    """Return the weight of the non-clicks in each bin, followed by that of the clicks."""
+    return np.concatenate([np.bincount(indices, row, bin_count) for row in split_by_class(labels, weights)])
 
 
 def compute_sums(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> list[float]:
     """Return the statistics that precede the histograms."""
+    return [len(labels), *(weights @ scores for scores in compute_row_scores(margins, labels))]
+
+
+def compute_row_scores(margins: np.ndarray, labels: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return each row's log-loss and click probability."""
     softplus = np.maximum(margins, 0) + np.log1p(np.exp(-np.abs(margins)))
-    return [len(labels), weights @ (softplus - labels * margins), weights @ np.exp(margins - softplus)]
+    return softplus - labels * margins, np.exp(margins - softplus)
 
 
 def compute_entropy(rate: float) -> float:
