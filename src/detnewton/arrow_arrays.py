@@ -9,6 +9,8 @@ import pyarrow as pa
 
 _BATCH_VALUE_COUNT = 2**14
 _BATCH_BYTES = 4 * 2**20
+NUMBER_DTYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
+"""By the id of the Arrow type."""
 
 
 def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[Iterator[Any], np.ndarray]:
@@ -54,6 +56,21 @@ def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.
     """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
     values = np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
     return values if (is_valid := read_validity(chunk)) is None else np.where(is_valid, values, null_value)
+
+
+def convert_numeric_columns(columns: dict[int, pa.ChunkedArray]) -> dict[int, np.ndarray]:
+    """Return those of `columns` that have a numeric type, with NaN for a null. All have one positive length."""
+    indices_by_type: dict[int, list[int]] = {}
+    for index, column in columns.items():
+        indices_by_type.setdefault(column.type.id, []).append(index)
+    converted: dict[int, np.ndarray] = {}
+    for type_id, indices in indices_by_type.items():
+        if type_id in NUMBER_DTYPES:
+            group = map(columns.__getitem__, indices)
+            joined = pa.concat_arrays([column.chunk(index) for column in group for index in range(column.num_chunks)])
+            values = convert_to_numpy(joined, NUMBER_DTYPES[type_id], np.nan).reshape(len(indices), -1)
+            converted.update(zip(indices, values, strict=True))
+    return converted
 
 
 def read_validity(chunk: pa.Array) -> np.ndarray | None:

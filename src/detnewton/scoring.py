@@ -2,10 +2,13 @@
 
 import math
 import re
+import struct
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from functools import partial
+from itertools import compress
+from operator import countOf
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -21,14 +24,14 @@ from detnewton.cell_text import (
     parse_number,
 )
 from detnewton.errors import CellError, InputError
-from detnewton.terms import CategoryTerm, NumericTerm, Term, sum_terms
+from detnewton.frame_columns import find_frame_indices, get_frame_columns, stack_frame_numbers
+from detnewton.terms import CategoryTerm, NumericTerm, Term, TermSet
 
 if TYPE_CHECKING:
     from detnewton.ids.margins import IdScorer
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
 _BLOCK_VALUE_COUNT = 2**17
-_BLOCK_ROW_COUNT = 2**15
 _MIN_FACTORIZED_ROW_COUNT = 1000
 _ELEMENT_NAME = re.compile(r"(.+)\[(0|[1-9][0-9]*)\]", re.DOTALL)
 _NUMBER_TYPES = {float, int, bool, np.float64, np.float32, np.int64, np.int32, np.bool_}
@@ -53,19 +56,20 @@ class Scorer:
         self.terms = feature_terms if offset_column is None else [*feature_terms, NumericTerm(offset_column, 1.0)]
         self.numeric_terms = [term for term in self.terms if isinstance(term, NumericTerm)]
         self.category_terms = [term for term in self.terms if isinstance(term, CategoryTerm)]
+        self._term_set, self._feature_term_set = TermSet(self.terms), TermSet(feature_terms)
         self._offset_column = offset_column
         self._feature_names = list(coefficients)
         self._coefficients = np.array(list(coefficients.values()), np.float64)
 
     def compute_products(self, rows: Any, offsets: ArrayLike | None, id_scorer: "IdScorer | None" = None) -> np.ndarray:
         """A table holds the input columns, which are matched by name. An array holds the features, by position."""
-        terms = self.terms if offsets is None else self.feature_terms
+        term_set = self._term_set if offsets is None else self._feature_term_set
         if id_scorer is not None:
-            products = _multiply_id_table(self, id_scorer, terms, rows)
-        elif type(rows) is dict and math.isfinite(product := _multiply_scalars(terms, rows)):
+            products = _multiply_id_table(self, id_scorer, term_set, rows)
+        elif type(rows) is dict and math.isfinite(product := _multiply_scalars(term_set.terms, rows)):
             products = np.array([product])
         elif (column_names := _get_column_names(rows)) is not None:
-            products = _multiply_table(self, terms, rows, column_names)
+            products = _multiply_table(self, term_set, rows, column_names)
         elif offsets is None and self._offset_column is not None:
             raise InputError(f"the model was trained with offset column {self._offset_column!r}: pass offsets")
         else:
@@ -141,19 +145,19 @@ def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
     return math.nan
 
 
-def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", terms: Sequence[Term], rows: Any) -> np.ndarray:
+def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", term_set: TermSet, rows: Any) -> np.ndarray:
     if (column_names := _get_column_names(rows)) is None:
         raise InputError("the model has id fields, so rows must have named columns: pass a data frame or a mapping")
-    stored = _select_columns(id_scorer.terms, rows, column_names, scorer.vector_lengths)
+    stored = _select_columns(id_scorer.term_set, rows, column_names, scorer.vector_lengths)
     values = dict(zip(id_scorer.columns, stored, strict=True))
-    products = _multiply_table(scorer, terms, rows, column_names) if terms else None
+    products = _multiply_table(scorer, term_set, rows, column_names) if term_set.terms else None
     # A list is one row's cell only beside a scalar. Otherwise it is a column.
     is_single_row = (products is None or len(products) == 1) and (
-        any(map(_is_scalar, [*stored, *(rows[term.name] for term in terms if term.name in rows)]))
+        any(map(_is_scalar, [*stored, *(rows[name] for name in term_set.names if name in rows)]))
         if isinstance(rows, Mapping)
         else _is_single_row(rows, [])
     )
-    for column, term in zip(id_scorer.columns, id_scorer.terms, strict=True):
+    for column, term in zip(id_scorer.columns, id_scorer.term_set.terms, strict=True):
         if column.edges is not None:
             values[column] = _convert_column(scorer.decimal_comma_columns, {}, term, values[column])
         elif is_single_row:
@@ -171,37 +175,68 @@ def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", terms: Sequence[Te
 
 
 def _is_scalar(values: Any) -> bool:
+    if type(values) is list:
+        return False
     if hasattr(values, "ndim"):
         return bool(values.ndim == 0)
     return isinstance(values, str | bytes | dict) or not isinstance(values, Sized)
 
 
-def _multiply_table(scorer: Scorer, terms: Sequence[Term], rows: Any, column_names: list[Any]) -> np.ndarray:
-    names = [term.name for term in terms]
+def _multiply_table(scorer: Scorer, term_set: TermSet, rows: Any, column_names: list[Any]) -> np.ndarray:
+    terms, names = term_set.terms, term_set.names
     convert_column = partial(_convert_column, scorer.decimal_comma_columns, {})
-    columns = list(map(convert_column, terms, _select_columns(terms, rows, column_names, scorer.vector_lengths)))
+    indices = find_frame_indices(rows, column_names, names)
+    if indices is not None and term_set.can_stack(len(rows)):
+        products = _multiply_frame(term_set, rows, indices, convert_column)
+        if np.isfinite(products).all():  # Otherwise the code below finds the invalid cell.
+            return products
+    columns = _select_columns(term_set, rows, column_names, scorer.vector_lengths)
+    if hasattr(type(rows), "combine_chunks") and term_set.can_stack(len(rows)):
+        columns = _convert_arrow_numbers(terms, columns)
+    columns = list(map(convert_column, terms, columns))
     row_count = len(next(iter(columns), rows))
     for name, column in zip(names, columns, strict=True):
         if column.shape != (row_count,):
             raise InputError(f"column {name!r} must have shape ({row_count},), got {column.shape}")
-    products = np.empty(row_count)
-    for start in range(0, row_count, _BLOCK_ROW_COUNT):
-        stop = min(start + _BLOCK_ROW_COUNT, row_count)
-        blocks = (column[start:stop] for column in columns)
-        products[start:stop] = sum_terms(zip(terms, blocks, strict=True), stop - start)
+    products = term_set.sum_columns(columns, row_count)
     optional_names = (term.name for term in terms if isinstance(term, NumericTerm) and term.allows_missing)
     _check_finite(products, zip(names, columns, strict=True), optional_names)
     return products
 
 
+def _multiply_frame(
+    term_set: TermSet, frame: Any, indices: np.ndarray, convert_column: Callable[[Term, Any], np.ndarray]
+) -> np.ndarray:
+    """Copy the numeric columns by block, and convert only the others one at a time."""
+    matrix, is_set = stack_frame_numbers(frame, indices)
+    if len(other_indices := np.flatnonzero(~(is_set & term_set.is_numeric))):
+        terms = [term_set.terms[index] for index in other_indices.tolist()]
+        columns = _convert_arrow_numbers(terms, get_frame_columns(frame, indices[other_indices]))
+        matrix[other_indices] = list(map(convert_column, terms, columns))
+    return term_set.sum_matrix(matrix)
+
+
+def _convert_arrow_numbers(terms: Sequence[Term], columns: list[Any]) -> list[Any]:
+    """Convert the numeric terms' chunked Arrow arrays together. All have one length."""
+    is_selected = [
+        type(term) is NumericTerm and hasattr(values, "num_chunks") for term, values in zip(terms, columns, strict=True)
+    ]
+    if not any(is_selected):
+        return columns
+    from detnewton.arrow_arrays import convert_numeric_columns
+
+    converted = convert_numeric_columns(dict(compress(enumerate(columns), is_selected)))
+    return list(map(converted.get, range(len(columns)), columns))
+
+
 def _select_columns(
-    terms: Sequence[Term], rows: Any, column_names: list[Any], vector_lengths: Mapping[str, int]
+    term_set: TermSet, rows: Any, column_names: list[Any], vector_lengths: Mapping[str, int]
 ) -> list[Any]:
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
-    names, present = [term.name for term in terms], set(column_names)
+    terms, names, present = term_set.terms, term_set.names, set(column_names)
     if len(present) == len(column_names) and present.issuperset(names):
-        if hasattr(type(rows), "_get_column_array"):
-            return _select_pandas_columns(terms, rows, column_names)
+        if (indices := find_frame_indices(rows, column_names, names)) is not None:
+            return get_frame_columns(rows, indices)
         return [rows[name] for name in names]
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
@@ -240,16 +275,6 @@ def _select_columns(
     return columns
 
 
-def _select_pandas_columns(terms: Sequence[Term], frame: Any, column_names: list[Any]) -> list[Any]:
-    """Every public accessor builds a Series, which takes longer than scoring 200 of its cells."""
-    indexes, columns = {name: index for index, name in enumerate(column_names)}, []
-    for term in terms:
-        array = frame._get_column_array(indexes[term.name])
-        is_plain = type(array) is np.ndarray or getattr(array.dtype, "storage", None) == "pyarrow"
-        columns.append(array if is_plain and isinstance(term, NumericTerm) else frame[term.name])
-    return columns
-
-
 def _is_single_row(rows: Any, scalar_names: list[str]) -> bool | None:
     """Return whether `rows` holds cells rather than columns, or None if its `scalar_names` do not show that."""
     if not isinstance(rows, Mapping):
@@ -267,6 +292,8 @@ def _convert_column(
 ) -> np.ndarray:
     """`names_by_decimal` collects a column with a decimal comma and one with an assumed point in the same call."""
     if isinstance(term, NumericTerm):
+        if type(values) is list and countOf(map(type, values), float) == len(values):
+            return np.frombuffer(struct.pack(f"{len(values)}d", *values))  # Twice as fast as `np.array`.
         if type(values) is np.ndarray and values.ndim and values.dtype.kind in "biuf":
             return values
         had_comma = bool(decimal_comma_columns) and fold_name(term.name) in decimal_comma_columns
@@ -298,6 +325,16 @@ def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
 
         distinct_values, row_indices = factorize_column(values)
         return list(distinct_values), row_indices
+    if type(values).__name__ == "Categorical" and len(categories := values.categories) <= len(values):
+        return [None, *np.asarray(categories.array, object).tolist()], np.add(values.codes, 1, dtype=np.intp)
+    if (
+        type(values) is np.ndarray
+        and values.ndim == 1
+        and values.dtype.kind in "biuf"
+        and len(values) >= _MIN_FACTORIZED_ROW_COUNT
+    ):
+        distinct = np.unique(values)
+        return distinct.tolist(), distinct.searchsorted(values)
     if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT and not _holds_objects(values):
         indices, distinct = values.factorize()
         return [None, *distinct.tolist()], indices + 1

@@ -11,6 +11,10 @@ from detnewton.errors import InputError
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding, InputColumn
 
+_MAX_STACKED_ROW_COUNT = 500
+"""Up to this length, copying the columns into one matrix costs less than NumPy calls for each of them."""
+_BLOCK_ROW_COUNT = 2**15
+
 
 @dataclass(frozen=True)
 class NumericTerm:
@@ -100,3 +104,45 @@ def sum_terms(columns: Iterable[tuple[Term, np.ndarray]], row_count: int) -> np.
     for term, values in columns:
         total += term.compute_margins(values, margins)
     return total
+
+
+class TermSet:
+    """Terms, prepared once for any number of tables. They are added in order, so a row's sum is that in any batch."""
+
+    def __init__(self, terms: Sequence[Term]) -> None:
+        self.terms, self.names = terms, [term.name for term in terms]
+        self.is_numeric = np.array([isinstance(term, NumericTerm) for term in terms], bool)
+        self._category_terms = [(index, term) for index, term in enumerate(terms) if isinstance(term, CategoryTerm)]
+        linear_terms = [term if isinstance(term, NumericTerm) else NumericTerm(term.name, 1.0) for term in terms]
+        self._coefficients = np.array([term.coefficient for term in linear_terms], np.float64)[:, None]
+        self._missing_margins = np.array([term.missing_margin for term in linear_terms], np.float64)[:, None]
+        self._allows_missing = any(term.allows_missing for term in linear_terms)
+        self._zero_indices = np.flatnonzero(self._coefficients == 0)
+
+    def can_stack(self, row_count: int) -> bool:
+        return bool(self.terms) and 0 < row_count <= _MAX_STACKED_ROW_COUNT
+
+    def sum_columns(self, columns: Sequence[np.ndarray], row_count: int) -> np.ndarray:
+        if self.can_stack(row_count):
+            return self.sum_matrix(np.array(columns, np.float64))
+        sums = np.empty(row_count)
+        for start in range(0, row_count, _BLOCK_ROW_COUNT):
+            stop = min(start + _BLOCK_ROW_COUNT, row_count)
+            blocks = (column[start:stop] for column in columns)
+            sums[start:stop] = sum_terms(zip(self.terms, blocks, strict=True), stop - start)
+        return sums
+
+    @np.errstate(invalid="ignore", over="ignore")
+    def sum_matrix(self, matrix: np.ndarray) -> np.ndarray:
+        """`matrix` (term_count, row_count) is C-contiguous float64, and is overwritten."""
+        for index, term in self._category_terms:
+            matrix[index] = term.coefficients[matrix[index].astype(np.intp)]
+        # The product of 0 and an infinite cell is NaN, which must not count as a missing cell.
+        is_invalid = self._allows_missing and np.isinf(matrix[self._zero_indices]).any(axis=0)
+        matrix *= self._coefficients
+        if self._allows_missing:
+            np.fmin(np.fmax(matrix, self._missing_margins), matrix, out=matrix)  # Replaces NaN without a branch.
+        # NumPy's `sum` would add the cells of a single column pairwise.
+        sums: np.ndarray = matrix.sum(axis=0) if matrix.shape[1] > 1 else matrix.cumsum()[-1:]
+        sums[is_invalid] = np.nan
+        return sums

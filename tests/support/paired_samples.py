@@ -36,7 +36,10 @@ def draw_population(scenario, row_count, generator):
         weights = generator.lognormal(0, 1, row_count)
     elif scenario == "click rates":
         impression_counts = generator.geometric(0.1, row_count)
-        labels, weights = generator.binomial(impression_counts, expit(true_margins)) / impression_counts, impression_counts
+        labels, weights = (
+            generator.binomial(impression_counts, expit(true_margins)) / impression_counts,
+            impression_counts,
+        )
     return labels, weights.astype(float), margins
 
 

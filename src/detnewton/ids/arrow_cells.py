@@ -5,10 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pyarrow as pa
 
-from detnewton.arrow_arrays import convert_to_numpy, factorize_column, read_validity
+from detnewton.arrow_arrays import NUMBER_DTYPES, convert_to_numpy, factorize_column, read_validity
 from detnewton.ids.cells import IdCells, PackedTexts, convert_cells, convert_lists, convert_numbers
 
-_NUMBER_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 _OFFSET_TYPES = {
     data_type.id: np.dtype(code)
     for data_type, code in ((pa.string(), "i"), (pa.binary(), "i"), (pa.large_string(), "l"), (pa.large_binary(), "l"))
@@ -20,7 +19,7 @@ _LIST_TYPES = pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewTy
 def is_id_type(data_type: pa.DataType) -> bool:
     for container_types in _LIST_TYPES, pa.DictionaryType:
         data_type = data_type.value_type if isinstance(data_type, container_types) else data_type
-    return data_type.id in {*_NUMBER_TYPES, *_OFFSET_TYPES, *_BINARY_TYPE_IDS} or _is_formatted(data_type)
+    return data_type.id in {*NUMBER_DTYPES, *_OFFSET_TYPES, *_BINARY_TYPE_IDS} or _is_formatted(data_type)
 
 
 def _is_formatted(data_type: pa.DataType) -> bool:
@@ -50,7 +49,7 @@ def convert_arrow_cells(column: pa.Array | pa.ChunkedArray) -> IdCells:
         bounds = np.frombuffer(offsets, offset_type, count + 1, array.offset * offset_type.itemsize)
         content = memoryview(data or b"")[(start := bounds.item(0)) : bounds.item(count)]
         return IdCells(PackedTexts(content, count, bounds - start if start else bounds), read_validity(array))
-    if (dtype := _NUMBER_TYPES.get(data_type.id)) is not None:
+    if (dtype := NUMBER_DTYPES.get(data_type.id)) is not None:
         values = np.frombuffer(array.buffers()[1], dtype, count, array.offset * dtype.itemsize)
         return convert_numbers(values, read_validity(array))
     if not is_id_type(data_type):

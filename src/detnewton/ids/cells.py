@@ -1,10 +1,11 @@
 """The keys of the cells of id columns, from any container. Only Arrow's own containers need more than NumPy."""
 
+import struct
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from itertools import accumulate, chain
+from operator import countOf
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -122,12 +123,14 @@ def convert_lists(convert_entries: Callable[[Any], IdCells], entries: Any, offse
 
 
 def _convert_objects(cells: list[Any]) -> IdCells:
-    with suppress(TypeError):
-        return IdCells(_pack_texts(cells))
+    try:
+        if not cells or type(cells[0]) is not int:
+            return IdCells(_pack_texts(cells))
+        if countOf(map(type, cells), int) == len(cells):
+            return IdCells(np.frombuffer(struct.pack(f"{len(cells)}q", *cells), np.int64), has_numbers=True)
+    except (TypeError, struct.error):
+        pass
     types = set(map(type, cells))
-    if types == {int}:
-        with suppress(OverflowError):
-            return IdCells(np.fromiter(cells, np.int64, len(cells)), has_numbers=True)
     if any(issubclass(cell_type, LIST_TYPES) for cell_type in types):
         lists = [cell if isinstance(cell, LIST_TYPES) else [cell] for cell in cells]
         offsets = np.array([0, *accumulate(map(len, lists))])

@@ -10,7 +10,7 @@ from detnewton.ids.cells import NUMPY_HASHER, IdCells, KeyHasher, PackedTexts, c
 from detnewton.ids.coefficients import IdCoefficients
 from detnewton.ids.fields import FieldEntries, convert_id_column, cross_entries, expand_items
 from detnewton.objective.encoding import IdColumn, IdField, list_id_columns
-from detnewton.terms import NumericTerm
+from detnewton.terms import NumericTerm, TermSet
 
 _BLOCK_KEY_COUNT = 2**13
 """Searched at a time, so that the cache lines of one step are still cached in the next."""
@@ -26,8 +26,8 @@ class IdScorer:
         self, fields: Sequence[IdField], coefficients: IdCoefficients, load_functions: Callable[[], ScoringFunctions]
     ) -> None:
         self.fields, self.columns = fields, list_id_columns(fields)
-        self.terms = [NumericTerm(column.name, 0.0) for column in self.columns]
-        """They select `columns` from a table."""
+        self.term_set = TermSet([NumericTerm(column.name, 0.0) for column in self.columns])
+        """It selects `columns` from a table."""
         self.scalar_columns = {IdColumn(field.name) for field in fields}.intersection(self.columns)
         self._coefficients, self._load_functions = coefficients, load_functions
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]

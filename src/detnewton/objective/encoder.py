@@ -2,7 +2,8 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from decimal import Decimal
 from functools import lru_cache
 from itertools import repeat
@@ -18,6 +19,8 @@ from detnewton.objective.untyped_categories import UntypedMatcher
 
 _CACHED_CELL_COUNT = 2**13
 _MAX_CACHED_TEXT_LENGTH = 256
+_PLAIN_TYPES = frozenset({str, int, type(None)})
+"""Cells of these types are the same category if they are equal."""
 _NARROW_FLOAT_TYPES = {"float16": np.float16, "halffloat": np.float16, "float32": np.float32, "float": np.float32}
 """By the lower-case name in NumPy, pandas, Polars or Arrow."""
 _NUMBER = re.compile(r"[+-]?(?:[0-9]+[.,]?|[0-9]*[.,][0-9]+)(?:[eE][+-]?[0-9]{1,3})?")
@@ -66,6 +69,21 @@ class _TypedMatcher:
             )
 
 
+class _OffsetCache(dict[Any, int]):
+    """By cell of `_PLAIN_TYPES`. A lookup takes a third of the time of one in a typed `lru_cache`."""
+
+    def __init__(self, find_offset: Callable[[Any], int]) -> None:
+        self._find_offset = find_offset
+
+    def __missing__(self, cell: Any) -> int:
+        offset = self._find_offset(cell)
+        if len(self) >= _CACHED_CELL_COUNT:
+            self.clear()
+        if type(cell) is not str or len(cell) <= _MAX_CACHED_TEXT_LENGTH:
+            self[cell] = offset
+        return offset
+
+
 class CategoryEncoder:
     """Finds the `Feature.offset` of the one feature that a cell sets. A refused cell raises `InputError`."""
 
@@ -79,6 +97,7 @@ class CategoryEncoder:
         self.matches_values = matches_values
         self.other_offset = self.matcher.other_offset
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self.matcher.find_offset)
+        self._plain_offsets = _OffsetCache(self.matcher.find_offset)
 
     def find_offset(self, cell: Any) -> int:
         # The cache compares keys by value, but the decimals 1.1 and 1.10 have different spellings.
@@ -98,6 +117,10 @@ class CategoryEncoder:
         `cells` are the Python values of the array `column`, and `indices` are those of its rows among them.
         A refused cell that no row in the mask `is_selected` has gets `other_offset`.
         """
+        if type(cells) is list and len(cells) <= _CACHED_CELL_COUNT and _PLAIN_TYPES.issuperset(map(type, cells)):
+            with suppress(InputError):  # The loop below finds the row, if the refused cell has one.
+                known = np.fromiter(map(self._plain_offsets.__getitem__, cells), np.int32, len(cells))
+                return known if indices is None else known[indices]
         row_counts = repeat(1) if indices is None else np.bincount(indices).tolist()
         selected_indices = (
             None
