@@ -17,6 +17,7 @@ from tests.support.waiting import wait_until
 
 ROOT = Path(__file__).parent.parent
 ARGUMENTS = {
+    "backtest": "--hours 2 --rows 4000 --windows 1",
     "catalog_listing": "--files 5 --window 2",
     "combine": "--workers 8 --features 5 --rows 2000",
     "commands": "--workers 1 --repeats 1",
@@ -30,6 +31,7 @@ ARGUMENTS = {
     "estimator": "--rows 3000 --repeats 1",
     "file_count_growth": "--rows 4000 --files 4 --repeats 1",
     "file_layouts": "--layouts float64 --rows 8000 --features 3 --repeats 1",
+    "frame_scoring": "--columns 3 --calls 1",
     "gate_changes": "--settings 1 --hours 1 --processes 1 --cells 100000 --first-seed 3 --changes 'dropped column'",
     "gate_conflicts": "--weeks 1 --hours 1",
     "gate_errors": "--settings 1 --hours 2 --processes 1 --first-seed 1 --cells 400000",
@@ -42,6 +44,7 @@ ARGUMENTS = {
     "id_peers": "--peer-python {python} --peers scikit-learn-newton-cg --rows 4000 --repeats 1",
     "id_relay": "--ids 1000 --workers 2",
     "id_scoring": "{directory} --ids 2600 --rows 10 --calls 5",
+    "interval_coverage": "--rows 300 --samples 5 --population 2000",
     "leader_failover": "--trials 1 --faults kill --etcd-roles follower",
     "leader_scale": "--workers 4 --files 8 --retrains 1 --worker-processes 1 --load-seconds 0.1 --round-seconds 0.1",
     "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "

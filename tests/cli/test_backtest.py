@@ -1,0 +1,125 @@
+"""`detnewton backtest`, checked against the independent solver and scikit-learn's metrics."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.special import expit
+
+from detnewton import Model
+from detnewton.data.listing import DataLocation
+from detnewton.errors import InputError
+from detnewton.nodes.coordinator.snapshot_range import list_snapshot_range
+from tests.support.commands import run_command
+from tests.support.metrics import compute_expected_metrics
+from tests.support.reference import read_dataset, solve_reference
+from tests.support.shards import build_columns, write_columns
+
+FEATURE_NAMES = [f"x{index}" for index in range(5)]
+
+
+def write_hours(root, hours):
+    paths = []
+    for hour in hours:
+        paths.append(write_columns(root / f"hour-{hour}" / "part.parquet", build_columns(5000, seed=hour)))
+        paths[-1].with_name("_SUCCESS").touch()
+    return paths
+
+
+def check_metrics(reported, labels, probabilities):
+    expected = compute_expected_metrics(labels, probabilities)
+    assert reported["auc"] == pytest.approx(expected.pop("auc"), abs=5e-4)
+    assert {name: reported[name] for name in expected} == pytest.approx(expected, rel=2e-4)
+
+
+def score_reference(training_paths, path):
+    coefficients, intercept = solve_reference(read_dataset(training_paths, FEATURE_NAMES), 1e-6)[:2]
+    rows = read_dataset([path], FEATURE_NAMES)
+    return rows.labels, expit(rows.features @ coefficients + intercept)
+
+
+def test_each_hour_is_scored_by_the_optimum_of_the_preceding_window(tmp_path):
+    paths = write_hours(tmp_path / "data", range(7, 13))
+    options = "--first", "hour-8", "--last", "hour-11", "--window", 2, "--output", "table.csv", "--plot", "plot.svg"
+    report = json.loads(run_command("backtest", "data", *options, "--json", cwd=tmp_path).stdout)
+    scores = [score_reference(paths[index - 2 : index], paths[index]) for index in (2, 3, 4)]
+    assert [step["scored_snapshot"] for step in report["steps"]] == [None, "hour-8", "hour-9", "hour-10"]
+    for step, expected in zip(report["steps"][1:], scores, strict=True):
+        check_metrics(step["evaluation"], *expected)
+    labels, probabilities = np.hstack(scores)
+    check_metrics(report["overall"], labels, probabilities)
+    expected_rates = labels[probabilities.argsort()].reshape(10, -1).mean(axis=1)
+    assert [item["click_rate"] for item in report["calibration_bins"]] == pytest.approx(expected_rates, abs=0.01)
+    losses = pd.read_csv(tmp_path / "table.csv")["log_loss"].tolist()[1:]
+    assert losses == pytest.approx([step["evaluation"]["log_loss"] for step in report["steps"][1:]])
+    assert "Calibration curve" in (tmp_path / "plot.svg").read_text()
+
+
+def test_id_model_scores_the_hour_after_a_failed_one(tmp_path):
+    for hour in range(4):
+        columns = build_columns(3000, seed=hour)
+        columns["site"], columns["kind"] = (8 * columns.pop("x0")).astype(int), (columns.pop("x1") + hour).astype(int)
+        path = write_columns(tmp_path / f"hour-{hour}" / "part.parquet", columns)
+    (tmp_path / "hour-2" / "part.parquet").write_text("corrupt")
+    options = "--ids", "site", "--categorical", "kind"
+    result = run_command("backtest", tmp_path, *options, "--json")
+    assert result.returncode == 1
+    assert "1 of 4 retrains failed" in result.stderr
+    run_command("train", tmp_path / "hour-1", *options, "--output", tmp_path / "model.json")
+    probabilities = Model.load(tmp_path / "model.json").predict_proba(pd.read_parquet(path))
+    check_metrics(json.loads(result.stdout)["steps"][3]["evaluation"], columns["label"], probabilities)
+
+
+def test_cluster_reads_each_hour_once_and_keeps_its_published_model(tmp_path, start_cluster):
+    paths = write_hours(tmp_path / "data", range(5))
+    cluster = start_cluster(tmp_path / "data", "--workers", 2, replica_count=1)
+    client, arguments = cluster.client, ["backtest", "--last", "hour-3", "--state-directory", cluster.state_directory]
+    client.wait_for_retrain(client.submit_retrain("hour-4"))
+    published = client.get_model()
+
+    steps = json.loads(run_command(*arguments, "--window", 3, "--json").stdout)["steps"]
+
+    assert steps[0]["evaluation"] is None
+    check_metrics(steps[3]["evaluation"], *score_reference(paths[:3], paths[3]))
+    rounds = [client.get_round(item.version) for r in client.list_retrains() if not r.publish for item in r.rounds]
+    read_byte_count = sum(sum(summary.read_byte_counts.values()) for summary in rounds)
+    assert read_byte_count == pytest.approx(sum(path.stat().st_size for path in paths[:4]), rel=0.1)
+
+    columns = build_columns(5000, seed=2)
+    write_columns(paths[2], columns | {"label": columns["label"] * (np.arange(5000) < 500)})
+    steps = json.loads(run_command(*arguments, "--first", "hour-1", "--gate", "--json").stdout)["steps"]
+
+    assert [step["is_rejected"] for step in steps] == [False, True, False]
+    check_metrics(steps[2]["evaluation"], *score_reference(paths[1:2], paths[3]))
+    assert client.get_model() == client.get_model("latest") == published
+    with pytest.raises(InputError, match="baseline_version needs publish = false"):
+        client.submit_retrain("hour-4", baseline_version=0)
+    with pytest.raises(InputError, match="belongs to model 'default'"):
+        client.submit_retrain("hour-4", model="other", publish=False, baseline_version=published.version)
+
+
+def test_range_of_nested_snapshots_is_in_order_of_time(tmp_path):
+    names = ["dt=2027-03-01/hour=9", "dt=2027-03-01/hour=10", "dt=2027-03-02/hour=0"]
+    for name in *names, "models":
+        (tmp_path / name / "shard-1").mkdir(parents=True)
+    location = DataLocation(str(tmp_path))
+    assert list_snapshot_range(location, None, None, None).snapshots == names
+    assert list_snapshot_range(location, names[1], "dt=2027-03-02/hour=5", None).snapshots == names[1:]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ([".", "--first", "hour-1"], "at least 2 snapshots, got ['hour-1']"),
+        ([".", "--first", "hour-0", "--last", "day-1"], "'day-1' does not match the pattern"),
+        ([".", "--plot", "plot.txt"], "the suffix of --plot must be"),
+        ([".", "--label", "click"], "column 'click' is missing"),
+        (["absent"], "absent"),
+    ],
+)
+def test_bad_input_exits_2(tmp_path, arguments, message):
+    write_hours(tmp_path, range(2))
+    result = run_command("backtest", *arguments, cwd=tmp_path)
+    assert result.returncode == 2
+    assert message in result.stderr

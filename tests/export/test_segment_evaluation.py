@@ -1,0 +1,101 @@
+"""`evaluate --by` and `--baseline`, checked against scikit-learn's metrics and by simulation."""
+
+import datetime
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.special import expit
+
+from detnewton.errors import InputError
+from detnewton.export import scored_rows, segment_index, segment_reports
+from detnewton.export.evaluation import evaluate_files
+from detnewton.formats.settings import DataSettings
+from tests.support.commands import run_command
+from tests.support.models import build_model
+from tests.support.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
+from tests.support.shards import build_columns, write_columns
+
+MODEL = build_model(feature_names=["x0", "x1"], coefficients=[0.8, 0.4], intercept=-1.5, label="label")
+BASELINE = build_model(feature_names=["x2"], coefficients=[-0.3], intercept=-1.0, label="label")
+
+
+def build_frame():
+    frame, generator = pd.DataFrame(build_columns(3000, feature_count=3)).astype(float), np.random.default_rng(0)
+    frame["x2"], frame["weight"] = frame["x2"].round(), generator.gamma(2, size=len(frame))
+    frame["country"] = generator.choice(np.array(["de", "fr", None]), len(frame), p=[0.6, 0.3, 0.1])
+    return frame.assign(slot=generator.integers(2, size=len(frame)), rate=frame["label"] * generator.random(len(frame)))
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{}, {"weight": "weight", "negative_sampling_rate": 0.2}, {"weight": "weight", "label": "rate"}, {"where": "x1 > 0"}],
+)
+def test_segments_of_several_formats_agree_with_scikit_learn(tmp_path, monkeypatch, fields):
+    monkeypatch.setattr(scored_rows, "BLOCK_ROW_COUNT", 700)
+    monkeypatch.setattr(segment_reports, "MAX_GROUPED_BIN_COUNT", 1000)
+    frame, settings = build_frame().sort_values("slot"), DataSettings(**fields)
+    frame[:2000].astype({"country": "category"}).to_parquet(tmp_path / "a.parquet", row_group_size=900)
+    frame[2000:].to_csv(tmp_path / "b.csv", index=False)
+
+    report = evaluate_files(MODEL, str(tmp_path), settings, ["country", "slot"], BASELINE)
+
+    frame = frame.query(fields.get("where", "slot >= 0")).fillna("").astype({"slot": str})
+    assert [item.row_count for item in report.segments] == frame.value_counts(["country", "slot"]).tolist()
+    for item in report, *report.segments:
+        rows = frame
+        for name, value in (item.values or {}).items():
+            rows = rows[rows[name] == (value or "")]
+        labels, weights = rows[settings.label], rows["weight"] if settings.weight else np.ones(len(rows))
+        margins = [model.compute_margins(rows) - np.log(settings.negative_sampling_rate) for model in (MODEL, BASELINE)]
+        expected = compute_rate_metrics(labels, expit(margins[0]), weights)
+        assert {name: getattr(item, name) for name in expected} == pytest.approx(expected, rel=1e-10)
+        differences = pytest.approx(compute_differences(labels, weights, margins), abs=1e-10)
+        assert [difference.estimate for difference in item.difference.values()] == differences
+        assert [expected[name] - value for name, value in msgspec.structs.asdict(item.baseline).items()] == differences
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_intervals_have_their_stated_coverage(scenario):
+    share, coverages = measure_coverage(scenario, 1000, 900, 50_000)
+    assert share > 0.9
+    assert coverages.min() > 0.925
+    assert coverages.mean() < 0.975
+
+
+def test_small_segments_have_undefined_metrics_and_no_intervals(tmp_path):
+    days = [datetime.date(2027, 3, day) for day in (1, 1, 2, 3, 4)]
+    columns = build_columns(5, 3) | {"label": [0, 1, 0, 1, 1], "weight": [1, 1, 1, 1, 0], "day": days}
+    path = str(write_columns(tmp_path / "rows.parquet", columns))
+    mixed, non_click, click = evaluate_files(MODEL, path, DataSettings(weight="weight"), ["day"], BASELINE).segments
+    assert mixed.values == {"day": "2027-03-01"}
+    assert [item.interval for item in mixed.difference.values()] == [None] * 4
+    assert (non_click.auc, non_click.calibration, click.normalized_entropy, click.difference["auc"]) == (None,) * 4
+
+
+def test_model_does_not_differ_from_itself(tmp_path):
+    path = str(write_columns(tmp_path / "rows.parquet", build_columns(500, 3)))
+    report = evaluate_files(MODEL, path, DataSettings(), baseline=MODEL)
+    assert [item.interval for item in report.difference.values()] == [(0, 0)] * 4
+
+
+@pytest.mark.parametrize(
+    ("name", "message"), [("absent", "of --by is missing"), ("tags", "one value in each row"), ("x0", "over 9 segments")]
+)
+def test_unsuitable_segment_column_is_refused(tmp_path, monkeypatch, name, message):
+    monkeypatch.setattr(segment_index, "MAX_SEGMENT_COUNT", 9)
+    path = write_columns(tmp_path / "rows.parquet", build_columns(10, 3) | {"tags": [["a"]] * 10})
+    with pytest.raises(InputError, match=message):
+        evaluate_files(MODEL, str(path), DataSettings(), [name])
+
+
+def test_command_prints_a_row_for_each_partition(tmp_path):
+    for country, row_count in ("de", 500), ("fr", 900):
+        write_columns(tmp_path / "data" / f"country={country}" / "part.parquet", build_columns(row_count, 3))
+    MODEL.save(tmp_path / "model.json")
+    msgspec.structs.replace(BASELINE, label="converted").save(tmp_path / "baseline.json")
+    arguments = "evaluate", "model.json", "data", "--by", "country", "--baseline", "baseline.json"
+    assert "and the baseline 'converted'" in run_command(*arguments, cwd=tmp_path).stderr
+    lines = run_command(*arguments, "--label", "label", cwd=tmp_path).stdout.splitlines()
+    assert [(*line.split()[:2], line.count("[")) for line in lines[-2:]] == [("fr", "900", 4), ("de", "500", 4)]
