@@ -78,6 +78,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [Missing values and categorical columns](encoding.md)
 - [One meaning for a cell](cell-meaning.md)
 - [Scoring large files](file-scoring.md)
+- [Scoring short, wide frames](frame-scoring.md)
+- [Evaluation by segment and against a baseline](segment-evaluation.md)
+- [Backtests](backtest.md)
 - [Exports that score the same](model-export.md)
 - [Named models and candidates](named-models.md)
 - [The penalty sweep and held-out metrics](penalty-sweep.md)

@@ -30,8 +30,11 @@ def test_margins_do_not_depend_on_the_batch_or_the_container(layout):
     "column",
     [
         *(pd.Series([1, None, 0], dtype=name) for name in ("Int64", "boolean", "int8[pyarrow]", "bool[pyarrow]")),
-        *(pd.Series([1, np.nan, 2**25], dtype=name) for name in ("float32", "Float32", "float[pyarrow]", "category")),
-        *(pd.Series(["1", None, "a"], dtype=name) for name in (object, "string[python]", "string[pyarrow]", "category")),
+        *(pd.Series([1, np.nan, 2.0**25], dtype=name) for name in ("float32", "Float32", "float[pyarrow]", "category")),
+        *(
+            pd.Series(["1", None, "a"], dtype=name)
+            for name in (object, "string[python]", "string[pyarrow]", "category")
+        ),
         pd.Series([1, np.inf, 0]),
         pd.Series([1, 0, 0], dtype="Sparse[int]"),
         pd.Series([True, 1, 1.5], dtype=object),

@@ -2,13 +2,11 @@
 
 import math
 import re
-import struct
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from functools import partial
 from itertools import compress
-from operator import countOf
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -238,6 +236,12 @@ def _select_columns(
         if (indices := find_frame_indices(rows, column_names, names)) is not None:
             return get_frame_columns(rows, indices)
         return [rows[name] for name in names]
+    if fields := _select_struct_fields(rows, present, names):
+        stored = {fold_column_name(name) for name in names}
+        column_names = [name for name in column_names if fold_column_name(str(name)) in stored]
+        rows = {name: rows[name] for name in column_names if column_names.count(name) == 1} | fields
+        column_names += fields
+        present = set(column_names)
     stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
     if absent_names := [name for name in names if name not in present]:
         unused_names: dict[str, list[str]] = {}
@@ -275,6 +279,16 @@ def _select_columns(
     return columns
 
 
+def _select_struct_fields(rows: Any, column_names: Set[Any], names: list[str]) -> dict[str, Any]:
+    """Return the values of the absent columns `PARENT.FIELD` that are fields of a struct, or vectors in one."""
+    if not (dotted_names := {name for name in names if "." in name and name not in column_names}):
+        return {}
+    from detnewton.struct_fields import select_fields
+
+    dotted_names |= {element[0] for element in map(parse_element_name, dotted_names) if element}
+    return select_fields(rows, column_names, dotted_names - column_names)
+
+
 def _is_single_row(rows: Any, scalar_names: list[str]) -> bool | None:
     """Return whether `rows` holds cells rather than columns, or None if its `scalar_names` do not show that."""
     if not isinstance(rows, Mapping):
@@ -292,8 +306,6 @@ def _convert_column(
 ) -> np.ndarray:
     """`names_by_decimal` collects a column with a decimal comma and one with an assumed point in the same call."""
     if isinstance(term, NumericTerm):
-        if type(values) is list and countOf(map(type, values), float) == len(values):
-            return np.frombuffer(struct.pack(f"{len(values)}d", *values))  # Twice as fast as `np.array`.
         if type(values) is np.ndarray and values.ndim and values.dtype.kind in "biuf":
             return values
         had_comma = bool(decimal_comma_columns) and fold_name(term.name) in decimal_comma_columns

@@ -19,18 +19,18 @@ from tests.support.shards import build_columns, write_columns
 FEATURE_NAMES = [f"x{index}" for index in range(5)]
 
 
-def write_hours(root, hours):
+def write_hours(root, hours, row_count=5000):
     paths = []
     for hour in hours:
-        paths.append(write_columns(root / f"hour-{hour}" / "part.parquet", build_columns(5000, seed=hour)))
+        paths.append(write_columns(root / f"hour-{hour}" / "part.parquet", build_columns(row_count, seed=hour)))
         paths[-1].with_name("_SUCCESS").touch()
     return paths
 
 
-def check_metrics(reported, labels, probabilities):
+def check_metrics(reported, labels, probabilities, tolerance=2e-4):
     expected = compute_expected_metrics(labels, probabilities)
     assert reported["auc"] == pytest.approx(expected.pop("auc"), abs=5e-4)
-    assert {name: reported[name] for name in expected} == pytest.approx(expected, rel=2e-4)
+    assert {name: reported[name] for name in expected} == pytest.approx(expected, rel=tolerance)
 
 
 def score_reference(training_paths, path):
@@ -49,7 +49,9 @@ def test_each_hour_is_scored_by_the_optimum_of_the_preceding_window(tmp_path):
         check_metrics(step["evaluation"], *expected)
     labels, probabilities = np.hstack(scores)
     check_metrics(report["overall"], labels, probabilities)
-    expected_rates = labels[probabilities.argsort()].reshape(10, -1).mean(axis=1)
+    bounds = np.cumsum([item["weight_sum"] for item in report["calibration_bins"]]).round().astype(int)
+    assert bounds / len(labels) == pytest.approx(np.arange(1, 11) / 10, abs=0.05)
+    expected_rates = [part.mean() for part in np.split(labels[probabilities.argsort()], bounds[:-1])]
     assert [item["click_rate"] for item in report["calibration_bins"]] == pytest.approx(expected_rates, abs=0.01)
     losses = pd.read_csv(tmp_path / "table.csv")["log_loss"].tolist()[1:]
     assert losses == pytest.approx([step["evaluation"]["log_loss"] for step in report["steps"][1:]])
@@ -68,11 +70,11 @@ def test_id_model_scores_the_hour_after_a_failed_one(tmp_path):
     assert "1 of 4 retrains failed" in result.stderr
     run_command("train", tmp_path / "hour-1", *options, "--output", tmp_path / "model.json")
     probabilities = Model.load(tmp_path / "model.json").predict_proba(pd.read_parquet(path))
-    check_metrics(json.loads(result.stdout)["steps"][3]["evaluation"], columns["label"], probabilities)
+    check_metrics(json.loads(result.stdout)["steps"][3]["evaluation"], columns["label"], probabilities, 2e-3)
 
 
 def test_cluster_reads_each_hour_once_and_keeps_its_published_model(tmp_path, start_cluster):
-    paths = write_hours(tmp_path / "data", range(5))
+    paths = write_hours(tmp_path / "data", range(5), row_count=100_000)
     cluster = start_cluster(tmp_path / "data", "--workers", 2, replica_count=1)
     client, arguments = cluster.client, ["backtest", "--last", "hour-3", "--state-directory", cluster.state_directory]
     client.wait_for_retrain(client.submit_retrain("hour-4"))

@@ -30,7 +30,12 @@ def build_frame():
 
 @pytest.mark.parametrize(
     "fields",
-    [{}, {"weight": "weight", "negative_sampling_rate": 0.2}, {"weight": "weight", "label": "rate"}, {"where": "x1 > 0"}],
+    [
+        {},
+        {"weight": "weight", "negative_sampling_rate": 0.2},
+        {"weight": "weight", "label": "rate"},
+        {"where": "x1 > 0"},
+    ],
 )
 def test_segments_of_several_formats_agree_with_scikit_learn(tmp_path, monkeypatch, fields):
     monkeypatch.setattr(scored_rows, "BLOCK_ROW_COUNT", 700)
@@ -81,7 +86,8 @@ def test_model_does_not_differ_from_itself(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "message"), [("absent", "of --by is missing"), ("tags", "one value in each row"), ("x0", "over 9 segments")]
+    ("name", "message"),
+    [("absent", "of --by is missing"), ("tags", "one value in each row"), ("x0", "over 9 segments")],
 )
 def test_unsuitable_segment_column_is_refused(tmp_path, monkeypatch, name, message):
     monkeypatch.setattr(segment_index, "MAX_SEGMENT_COUNT", 9)

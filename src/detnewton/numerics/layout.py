@@ -16,12 +16,14 @@ MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
 KERNEL_SIGNATURES = (
-    ("store_columns", "llllddffdd"),
-    ("store_columns", "llllddffdf"),
+    ("store_columns", "lllldddffdd"),
+    ("store_columns", "lllldddffdf"),
     ("decode_chunks", "lBl"),
-    ("accumulate_gradients", "ffBdddddf"),
-    ("accumulate_hessian", "fldddffddd"),
-    ("gather_rows", "fldddd"),
+    ("accumulate_gradients", "ff?Bdddddf"),
+    ("accumulate_gradients", "ff?ddddddf"),
+    ("accumulate_hessian", "flldddffddd"),
+    ("gather_rows", "flldddd"),
+    ("summarize_columns", "flflfddd"),
     ("read_footer", "Blllll"),
     ("compute_curvatures", "fdd"),
     ("mark_extreme_rows", "fld?"),
