@@ -18,5 +18,5 @@ service on its new rows, so a backtest only has to put the previous hour's model
 | 6 | 28.8 | 1.002 | 2e-7, 6e-6 |
 | 24 | 61.1 | 1.002 | 2e-3, 2e-2 |
 
-The last row looked like a scoring error. But `train --window` runs the gate: on the same hours in other shards, it skipped two drifted ones. A test with
-files of 140 kB counted 2.0 reads, so the ratio holds only for larger files. The last hour is trained only in order to score it.
+The last row looked like a scoring error. But `train --window` runs the gate: on the same hours in other shards, it skipped two drifted ones. Two workers
+on hours of one row group counted 2.0 reads. Footers were a wrong guess: files of 140 kB and of 3 MB gave the same ratio. The last hour is trained only in order to score it.

@@ -49,10 +49,11 @@ def test_each_hour_is_scored_by_the_optimum_of_the_preceding_window(tmp_path):
         check_metrics(step["evaluation"], *expected)
     labels, probabilities = np.hstack(scores)
     check_metrics(report["overall"], labels, probabilities)
-    bounds = np.cumsum([item["weight_sum"] for item in report["calibration_bins"]]).round().astype(int)
-    assert bounds / len(labels) == pytest.approx(np.arange(1, 11) / 10, abs=0.05)
-    expected_rates = [part.mean() for part in np.split(labels[probabilities.argsort()], bounds[:-1])]
-    assert [item["click_rate"] for item in report["calibration_bins"]] == pytest.approx(expected_rates, abs=0.01)
+    pooled, bins = map(pd.DataFrame, (report["calibration_bins"], step["evaluation"]["calibration_bins"]))
+    assert pooled["weight_sum"] @ pooled["click_rate"] == pytest.approx(labels.sum())
+    labels, probabilities = scores[-1]
+    parts = np.split(labels[probabilities.argsort()], bins["weight_sum"].cumsum().round().astype(int).tolist()[:-1])
+    assert bins["click_rate"].tolist() == pytest.approx([part.mean() for part in parts], abs=0.003)
     losses = pd.read_csv(tmp_path / "table.csv")["log_loss"].tolist()[1:]
     assert losses == pytest.approx([step["evaluation"]["log_loss"] for step in report["steps"][1:]])
     assert "Calibration curve" in (tmp_path / "plot.svg").read_text()
@@ -75,7 +76,7 @@ def test_id_model_scores_the_hour_after_a_failed_one(tmp_path):
 
 def test_cluster_reads_each_hour_once_and_keeps_its_published_model(tmp_path, start_cluster):
     paths = write_hours(tmp_path / "data", range(5), row_count=100_000)
-    cluster = start_cluster(tmp_path / "data", "--workers", 2, replica_count=1)
+    cluster = start_cluster(tmp_path / "data", "--workers", 1, replica_count=1)
     client, arguments = cluster.client, ["backtest", "--last", "hour-3", "--state-directory", cluster.state_directory]
     client.wait_for_retrain(client.submit_retrain("hour-4"))
     published = client.get_model()

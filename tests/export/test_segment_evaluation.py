@@ -96,9 +96,11 @@ def test_unsuitable_segment_column_is_refused(tmp_path, monkeypatch, name, messa
         evaluate_files(MODEL, str(path), DataSettings(), [name])
 
 
-def test_command_prints_a_row_for_each_partition(tmp_path):
+def test_command_prints_a_row_for_each_segment(tmp_path):
     for country, row_count in ("de", 500), ("fr", 900):
-        write_columns(tmp_path / "data" / f"country={country}" / "part.parquet", build_columns(row_count, 3))
+        write_columns(
+            tmp_path / "data" / f"{country}.parquet", build_columns(row_count, 3) | {"country": [country] * row_count}
+        )
     MODEL.save(tmp_path / "model.json")
     msgspec.structs.replace(BASELINE, label="converted").save(tmp_path / "baseline.json")
     arguments = "evaluate", "model.json", "data", "--by", "country", "--baseline", "baseline.json"
