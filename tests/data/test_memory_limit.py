@@ -153,10 +153,10 @@ def test_rows_stay_cached_until_they_leave_every_models_window(tmp_path, monkeyp
 
     scan_sources(pipeline, sources[:2], ["1", "0"], "default")
     scan_sources(pipeline, sources[2:3], ["2"], "conversion")
-    assert all(pipeline.is_cached(source, COLUMNS.settings) for source in sources[:3])
+    assert all(pipeline.is_cached(source) for source in sources[:3])
 
     scan_sources(pipeline, sources[3:], ["3", "1"], "default")
-    assert [pipeline.is_cached(source, COLUMNS.settings) for source in sources] == [False, True, True, True]
+    assert [pipeline.is_cached(source) for source in sources] == [False, True, True, True]
 
 
 def test_compressed_batch_of_lists_is_measured_with_its_elements(tmp_path):

@@ -56,8 +56,13 @@ def sum_by_class(indices: np.ndarray, labels: np.ndarray, weights: np.ndarray, b
 
 def compute_sums(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> list[float]:
     """Return the statistics that precede the histograms."""
+    return [len(labels), *(weights @ scores for scores in compute_row_scores(margins, labels))]
+
+
+def compute_row_scores(margins: np.ndarray, labels: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return each row's log-loss and click probability."""
     softplus = np.maximum(margins, 0) + np.log1p(np.exp(-np.abs(margins)))
-    return [len(labels), weights @ (softplus - labels * margins), weights @ np.exp(margins - softplus)]
+    return softplus - labels * margins, np.exp(margins - softplus)
 
 
 def compute_entropy(rate: float) -> float:

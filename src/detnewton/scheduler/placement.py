@@ -9,7 +9,7 @@ from typing import NamedTuple
 from detnewton.scheduler.workers import Worker
 
 
-class _Retrain(NamedTuple):
+class _RunningRetrain(NamedTuple):
     priority: int
     snapshots: list[str]
     workers: Mapping[str, Worker]
@@ -21,7 +21,7 @@ class Placement:
         """By running retrains' snapshot and by split key: the worker to which a scheduler has last dealt the split."""
         self.substitutes: dict[str, dict[int, str]] = {}
         """The same for the last backup or successor."""
-        self._retrains: dict[str, _Retrain] = {}
+        self._retrains: dict[str, _RunningRetrain] = {}
 
     @property
     def retrain_count(self) -> int:
@@ -32,7 +32,7 @@ class Placement:
         return len(self._retrains) > 1
 
     def add_retrain(self, slot: str, priority: int, snapshots: list[str], workers: Mapping[str, Worker]) -> None:
-        self._retrains[slot] = _Retrain(priority, snapshots, workers)
+        self._retrains[slot] = _RunningRetrain(priority, snapshots, workers)
         self._update_snapshots()
 
     def remove_retrain(self, slot: str) -> None:
@@ -40,7 +40,7 @@ class Placement:
         self._update_snapshots()
 
     def is_busy_elsewhere(self, worker: Worker, snapshot: str | None = None) -> bool:
-        """Return whether one retrain's `worker` advances another of at least its priority, and of `snapshot` if given."""
+        """Return whether one retrain's `worker` advances another of at least its priority, and of any `snapshot`."""
         retrains = {item.workers.get(worker.name): item for item in self._retrains.values()}
         own = retrains.pop(worker, None)
         return own is not None and any(
