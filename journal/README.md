@@ -768,3 +768,5 @@ The [manual](../README.md#documentation) describes the present product.
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
 - [The row filter](row-filter.md)
+
+[Concurrent retrains share one read](shared-reads.md).
