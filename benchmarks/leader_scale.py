@@ -238,7 +238,7 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
             cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds
             assert status.state == "published", status.reason
             assert (await call_client(client.get_model)).coverage == 1
-            while leader._runner:
+            while leader._runners:
                 await asyncio.sleep(0.1)
             await asyncio.sleep(IDLE_SECONDS)
             total_cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds
