@@ -37,6 +37,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)
 - [The gate rejected healthy id models, and published null id columns](id-gate.md)
+- [The metrics of the model in service](served-metrics.md)
+- [Labels that arrive late](late-labels.md)
 - [Loading and scoring ids faster](id-speed.md)
 
 ## Kernels and loading

@@ -41,3 +41,36 @@ at a penalized optimum, so the worth now includes the first-order part, twice th
 ## A list in only some files
 
 The scalar files' sampled keys gave such a field a link, and the workers with lists failed an assertion. It now gets no link.
+
+## Shuffled ids
+
+The checks saw only a field's values, which a shuffle keeps. Workers now sum, on a sample, the labels' slope on each field's term in
+both models. A field fails if the slope in the model in service is below 1/2 and the candidate has lost its gain too.
+The first version capped the harm at what the model in service expected of the field. That model is shrunken, so the cap published a model that was 2.0% worse.
+
+| Shuffled | True increase | Verdict |
+|---|---|---|
+| 26 Criteo fields, 40,000 rows | 7.7% | Rejected |
+| One of them | 0.2% | Passes |
+| 4 synthetic fields | 2.0% | Rejected |
+| One of them, nested in another | 0.6% | Passes |
+| A list of 40 | 7.5% | Rejected |
+
+Renumbered ids pass a window of one. In a longer one the older rows cancel the candidate's gain, and they are rejected (open).
+
+## Ids that occur together
+
+A group of `k` equal columns is one id with the penalty `λ / k`. Their coefficients are equal, so the variance of the sum of a row's signs
+measures `k`. The count now uses it, and the list of 40 passes. One `k` serves a whole field, so independent ids in the same list are undercounted.
+
+## Small hours (open)
+
+The prediction assumed that a model's excess loss is half of its optimism. An id that is shrunken or absent adds loss without being a parameter.
+The measured increase now counts, up to the models' Jeffreys divergence times the missing share of the clicks. Subtracting the optimisms
+from that limit understated more. It remains inaccurate:
+
+| A twentieth of the rows, two runs | Expected | True |
+|---|---|---|
+| Criteo | 3.2%, 3.8% | 5.5%, 5.0% |
+| Synthetic, weak effects | 0.3%, 0.2% | 1.4%, 1.4% |
+| Lists of 40 | 8.7%, 8.8% | 2.3%, 2.5% |
