@@ -31,7 +31,7 @@ async def run_leader(config):
 
 @asynccontextmanager
 async def run_idle_leader(config):
-    with patch.object(Leader, "_run_queue", lambda *_: asyncio.Event().wait()):
+    with patch.object(Leader, "_run_target", lambda *_: asyncio.Event().wait()):
         async with run_leader(config) as term:
             yield term
 

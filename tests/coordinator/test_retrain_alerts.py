@@ -27,7 +27,7 @@ async def run_idle_replica(config):
         await asyncio.Event().wait()
 
     with (
-        patch.object(Leader, "_run_queue", wait_until_cancelled),
+        patch.object(Leader, "_run_target", wait_until_cancelled),
         patch("detnewton.nodes.coordinator.leader.watch_snapshots", wait_until_cancelled),
     ):
         async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
