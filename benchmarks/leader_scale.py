@@ -90,7 +90,7 @@ class LeaderProbe:
             lambda reasons, _, message, _find_claim: None in reasons and self._record_use(message),
         )
         self._observe_calls(leader, "_handle_commit", self._record_commit)
-        self._observe_calls(leader.hub, "set_assignment", lambda _, assignment: assignment and self.add_sample())
+        self._observe_calls(leader.hub, "set_assignment", lambda _, item, *_slot: item and self.add_sample())
         self._observe_calls(leader.hub, "set_request", self._record_request)
 
     def get_cpu_seconds(self):
