@@ -26,13 +26,15 @@ class GapChecker:
         parts, hessian_events = list(self._sums[model["version"]].values()), self._hessian_events[model["version"]]
         if not parts or len(hessian_events) != len(parts):
             return None
+        if not (sampled_events := [event for event in hessian_events.values() if event["row_count"]]):
+            return None
         name, _ = parse_snapshot_name(model["snapshot"])
         hours = self._plan.list_window_hours(model["snapshot"])
         row_count, loss, *gradient = np.sum(parts, axis=0)
         if row_count != round(model["coverage"] * len(hours) * sum(count_file_rows(self._plan, name).values())):
             return None
         point = np.array([*model["coefficients"], model["intercept"]])
-        hessian = row_count * compute_mean_hessian(hessian_events.values(), len(point))
+        hessian = row_count * compute_mean_hessian(sampled_events, len(point))
         return estimate_gap(point, model["l2"], [(row_count, loss, np.array(gradient), hessian)])
 
 

@@ -74,6 +74,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("host")
     parser.add_argument("name", metavar="SERIES")
+    parser.add_argument("--no-hessian", action="store_true", help="leave this machine's rows out of the Hessian")
     arguments = parser.parse_args()
     plan, host, name = load_plan(arguments.directory), arguments.host, arguments.name
     if not plan.machines[host].worker_count:
@@ -86,7 +87,7 @@ def main():
     log_path, versions = plan.get_log_directory(host) / "sums.log", [model.version for model in models]
     for version, sums in zip(versions, sum_series(plan, host, name, models), strict=True):
         append_event(log_path, "sums", version=version, sums=sums.tolist())
-    row_count, triangle = sum_hessian(plan, host, models[np.argmax(versions)])
+    row_count, triangle = (0, "") if arguments.no_hessian else sum_hessian(plan, host, models[np.argmax(versions)])
     append_event(log_path, "hessian", versions=versions, row_count=row_count, triangle=triangle)
     print(f"summed versions {versions}")
 
