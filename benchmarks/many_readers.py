@@ -15,13 +15,14 @@ import random
 import re
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
 import uvloop
 
-from detnewton.api import EPOCH_HEADER, HEARTBEAT_OPTION, HEARTBEAT_SECONDS
+from detnewton.api import EPOCH_HEADER, HEARTBEAT_OPTION, HEARTBEAT_SECONDS, LEADER_HEADER
 from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from detnewton.security.credentials import read_token
 from detnewton.security.tls import create_client_context
@@ -30,6 +31,7 @@ from tests.support.rolling_deployment import REPLICAS, run_rolling_deployment
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
+LEADER_PATTERN = re.compile(LEADER_HEADER.encode() + rb": \S+:(\d+)")
 PROCESS_COUNT = 2
 REQUEST_TIMEOUT_SECONDS = 3.0
 HANDSHAKE_COUNT = 100
@@ -50,9 +52,9 @@ class ReaderGroup:
         self._counts = counts
 
     async def follow_models(self, index, version):
-        has_left_leader = False
-        for port in itertools.cycle(random.Random(index).sample(self._ports, len(self._ports))):
-            writer, is_held = None, False
+        has_left_leader, ports = False, random.Random(index).sample(self._ports, len(self._ports))
+        while True:
+            port, writer, is_held = ports[0], None, False
             try:
                 async with self._handshakes, asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                     reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=self._context)
@@ -64,11 +66,14 @@ class ReaderGroup:
                     if EPOCH_HEADER.encode() in header and not has_left_leader:
                         has_left_leader = True
                         break
+                    if not is_held and (match := LEADER_PATTERN.search(header)):
+                        ports.sort(key=int(match[1]).__eq__)
                     self._counts[0] += not is_held
                     is_held = True
             except (OSError, EOFError):
                 self._counts[1] += 1
             self._counts[0] -= is_held
+            ports.sort(key=port.__eq__)
             if writer:
                 writer.transport.abort()
 
@@ -142,8 +147,14 @@ def run_phase(deployment, client, hours, options, kills_follower):
     print(f"{sum(item[1] for item in counts)} failed requests")
     if kills_follower:
         deployment.processes[next(name for name in REPLICAS if name != leader)].kill()
-        results.append(("readers, follower killed", *run_retrain(deployment, client, next(hours), options)))
-        wait_for_readers()
+        start_time = time.monotonic()
+        with ThreadPoolExecutor() as executor:
+            retrain = executor.submit(run_retrain, deployment, client, next(hours), options)
+            time.sleep(0.5)
+            wait_for_readers()
+            seconds, failure_count = time.monotonic() - start_time, sum(item[1] for item in counts)
+            print(f"every reader holds a poll {seconds:.1f} s after the kill; {failure_count} failed requests")
+        results.append(("readers, follower killed", *retrain.result()))
         print(f"the leader was {leader} and is {client.get_status().leader}")
     stop_event.set()
     receipts = [receipt for _ in counts for receipt in queue.get()]
@@ -155,6 +166,7 @@ def run_phase(deployment, client, hours, options, kills_follower):
             flush=True,
         )
     time.sleep(3)
+    return [seconds for label, seconds, _ in results if label == "readers"]
 
 
 def main():
@@ -170,6 +182,7 @@ def main():
         run_rolling_deployment(Path(directory), worker_count=2) as deployment,
     ):
         client = deployment.create_client("operator")
+        baseline_seconds, loaded_seconds = [], []
         for index in range(options.repeats):
             run_retrain(
                 deployment, client, next(hours), options
@@ -178,7 +191,11 @@ def main():
                 seconds, status = run_retrain(deployment, client, next(hours), options)
                 commit_seconds = status.rounds[-1].committed_at - status.submitted_at
                 print(f"no readers: retrain {seconds} s, {commit_seconds:.2f} s to its commit", flush=True)
-            run_phase(deployment, client, hours, options, index == options.repeats - 1)
+                baseline_seconds.append(seconds)
+            loaded_seconds += run_phase(deployment, client, hours, options, index == options.repeats - 1)
+    print(
+        f"median retrain: {np.median(baseline_seconds):.2f} s without readers, {np.median(loaded_seconds):.2f} s with"
+    )
 
 
 if __name__ == "__main__":

@@ -31,3 +31,5 @@ CPU time fell from 87 s to between 9 and 12 s. **Only two of six runs met the ta
 
 The work still grows with the history, and the outcome files are a third of the writer's time. A gap of under 1,000 entries gets no
 pack. `tests/history/test_bulk_catch_up.py` covers a restart before the unpacking, and damaged packs.
+
+At a load average near 6, the unchanged code took 4.9, 5.2 and 5.6 s (`python -m benchmarks.replica_catch_up`, 418 MB).

@@ -42,3 +42,9 @@ took 35 s to reconnect. The leader stayed the same.
   their own handshakes. At 350 a second nothing failed, so the benchmark limits its concurrent handshakes. The listener's gain by itself is not measured.
 - The readers' garbage collector caused the tail. It is off in runs 3 and 4, with no clear gain.
 - One random choice spreads the clients. After two faults, freezing a third replica delayed no follower: those that had left never returned. They now choose again every 5 to 15 minutes.
+
+## On an idle machine
+
+One run on 4 cores gave a 99th percentile of 0.52 to 0.61 s, and retrains of 0.66 to 0.83 s against 0.76 to 0.96 s without readers. After a follower's kill,
+the last reader had the model 6.0 s after its commit. TLS handshakes were 69% of the surviving follower's profile samples and 52% of the leader's.
+Followers now name the leader, so that a failover tries it last. That gain is not measured.

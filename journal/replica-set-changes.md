@@ -53,7 +53,7 @@ With TLS and the manual's steps, 3 to 5 and back twice took 2.9, 1.4, 8.0 and 2.
 
 Not run: distant sites.
 
-## Open: faults during a change
+## Faults during a change
 
 An independent test injected faults during changes on real processes. The clients' record violated neither P2 nor P4, and 13 cases passed. These did not:
 
@@ -63,6 +63,22 @@ An independent test injected faults during changes on real processes. The client
 | 5 to 3: all replicas restart, on intact disks. None is ready after 75 s; `--force-recovery` loses nothing | 2 of 2 | `can_elect_older` starts 2 members, and etcd's 5 voters need 3 |
 | 5 to 3: a remaining replica restarts just as the change commits, and the quorum ends | 1 | Unknown |
 | `apply --stopped` times out when it replaces an evicted replica of three by a new name | 1 | The new replica waits to copy from the dead one |
+
+`tests/faults/harness/interrupted_changes.py` delays etcd's voters after a change. Four of its five scenarios failed before these rules:
+
+| Rule | Cause that it removes |
+|---|---|
+| A catch-up is repeated only if the peers have changed | An added replica copied again from the same peers, and needed all of them |
+| A placeholder waits until a majority runs voters | It raised the quorum of three voters to 3, with two alive |
+| A removed member runs until etcd has removed it, and its replica never leads | Its stop and one crash were two faults of four |
+| The start rule counts a removed member only until it reports a stop, and rule 1 needs etcd's quorum too | It counted one even after an addition: all 24 stuck cases of "abc: add d" |
+| A stopped replica is removed first | The added one needed its archive |
+
+The model asked for two more. With an even set, a placeholder precedes each removal ("abc: add d, evict c": 870 stuck cases before, 0 after).
+No replica rejoins while a removed one is a voter ("abcd: unlist d, admit c": 32 unsafe cases).
+
+Rejected: counting only the votes of logs that are no greater cut the interrupted cases of "abc: add d, evict c" from 876 to 198, but partial replication
+can reorder logs, and the model does not cover that. Catching up from half of an even set is unsafe if that set is outdated.
 
 ## Test failures under CPU load
 

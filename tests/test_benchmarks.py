@@ -47,6 +47,7 @@ ARGUMENTS = {
     "leader_scale:scripted": "--scripted-sites --workers 4 --files 8 --window 2 --retrains 1 --load-seconds 0.1 "
     "--round-seconds 0.1",
     "many_readers": "--readers 20 --repeats 1 --retrains 1 --features 3",
+    "replica_catch_up": "--hours 2 --features 3 --repeats 1",
     "month_of_retrains": "--retrains 2 --replicas 1 --manifest-shards 10",
     "object_store": "--server moto --cases small --files 2 --workers 1 --repeats 1",
     "peers": "--peer-python {python} --peers scikit-learn:float32:1e-5 --rows 8000 --features 3 --repeats 1",

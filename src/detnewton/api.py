@@ -22,6 +22,8 @@ HEARTBEAT_HEADER = "X-Detnewton-Heartbeat-Seconds"
 """In the response to a long poll whose `HEARTBEAT_OPTION` has reached the replica."""
 UNCONFIRMED_HEADER = "X-Detnewton-Unconfirmed"
 """In a response to `allow_unconfirmed` from a replica without a quorum: a newer version may exist."""
+LEADER_HEADER = "X-Detnewton-Leader-Url"
+"""In a follower's answer to a long poll of a model: the leader's URL, which the client's failover tries last."""
 EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
 """Marks a write that is forwarded to the leader, and the leader's response to a long poll."""
 MAX_WAIT_SECONDS = 300.0

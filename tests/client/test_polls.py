@@ -78,3 +78,31 @@ def test_heartbeats_are_sent_only_on_request_and_end_with_the_quorum(start_clust
             cluster.kill_node(replica["name"])
         assert next(status for status in statuses if status != 100) == 503
         assert plain.readline().split()[1] == b"503"
+
+
+def test_held_poll_fails_over_to_the_other_follower_and_is_unconfirmed_without_a_quorum(start_cluster, tmp_path, polls):
+    write_shards(tmp_path / "data" / "hour-1", shard_count=1)
+    cluster = start_cluster(tmp_path / "data")
+    version = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-1")).version
+    leader_url = cluster.get_node(cluster.get_leader())["url"]
+    names = {replica["url"]: replica["name"] for replica in cluster.read_description()["coordinators"]}
+    first_url, second_url = (url for url in cluster.urls if url != leader_url)
+    clients = [Client(cluster.urls, cluster.reader_token, timeout_seconds=200) for _ in range(40)]
+    for client in clients * 2:
+        client.wait_for_model()
+    cluster.kill_node(names[first_url])
+    polls.clear()
+    for client in clients:
+        client.wait_for_model()
+    assert {url for url, _, _ in polls} == {first_url, second_url}
+
+    with ThreadPoolExecutor() as executor:
+        model = executor.submit(client.wait_for_model, version, timeout_seconds=90)
+        assert client.is_model_confirmed()
+        cluster.kill_node(names[second_url])
+        wait_until(lambda: not client.is_model_confirmed())
+        assert not model.done()
+        for url in (first_url, second_url):
+            cluster.restart_node(names[url])
+        assert cluster.client.revert_model(version) == model.result()
+        assert client.is_model_confirmed()

@@ -13,9 +13,11 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness.membership import SCENARIO_OPTIONS
+from tests.faults.harness import interrupted_changes, lost_site, membership
 from tests.faults.harness.schedule import add_backups, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
+
+SCENARIO_OPTIONS = membership.SCENARIO_OPTIONS | interrupted_changes.SCENARIO_OPTIONS | lost_site.SCENARIO_OPTIONS
 
 
 def parse_arguments():
@@ -25,7 +27,12 @@ def parse_arguments():
     parser.add_argument("--workers", nargs="+", choices=["shards", "pool"], default=["shards", "pool"])
     parser.add_argument("--ids", action="store_true", help="train id models")
     parser.add_argument("--summaries", action="store_true", help="give the workers more rows than fit in memory")
-    parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count and kind of workers")
+    parser.add_argument(
+        "--clusters",
+        type=int,
+        default=8,
+        help="clusters for each replica count and kind of workers; with 0, only the scripted scenarios run",
+    )
     parser.add_argument("--only", type=int, nargs="+", metavar="INDEX", help="run only these of the clusters")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters that run at a time")
     parser.add_argument("--output-directory", type=Path, help="where the files of a failed cluster are kept")

@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, MAX_WAIT_SECONDS, Health
+from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, LEADER_HEADER, MAX_WAIT_SECONDS, Health
 from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -186,6 +186,9 @@ class ReplicaPool:
             leader = order.list_endpoints()[0]
             self._release_endpoint(leader)
             order.demote_endpoint(leader)
+        for other in order.list_endpoints()[1:]:
+            if other.url == response.headers[LEADER_HEADER]:
+                order.demote_endpoint(other)
         return _check_status(response)
 
     def download(self, path: str, check_response: Callable[[HttpResponse], None]) -> HttpResponse:

@@ -51,7 +51,10 @@ def check_history(cluster, final_models, findings):
     findings.counts["splits with backups"] += history.count_splits(BACKUP_ROLE)
     previous, attempts = None, {}
     for version, (entry, *_) in entries.items():
-        window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
+        for site in (sites := entry["model"].get("suspended_sites", [])):
+            is_suspended = version in history.suspensions.get(site, ()) or entry["source_version"]
+            findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
+        window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings, sites)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
         if copies and entry["models"]["default"]["published_version"] == version:
@@ -188,11 +191,16 @@ def check_fencing(history, entries, attempts, findings):
 def _check_sequence(entries, stored, previous_round, findings):
     """A round is committed once, and never by a leader whose successor has committed.
 
-    A revert between two rounds of a retrain starts its next attempt, as does a follow-up. Nothing else does here.
+    A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
+    sites. Nothing else does here.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
-    is_restarted = is_same_retrain and (version > previous["version"] + 1 or _is_follow_up_start(entries, version))
+    is_restarted = is_same_retrain and (
+        version > previous["version"] + 1
+        or _is_follow_up_start(entries, version)
+        or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
+    )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
         findings.require(is_new_attempt == is_restarted, "P1", f"version {version} belongs to the wrong attempt")

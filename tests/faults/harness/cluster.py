@@ -46,7 +46,17 @@ _TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0
 class Cluster:
     """Create it with `open_cluster`."""
 
-    def __init__(self, directory, replica_count, seed, ports, has_pool, timeouts=LOCAL_TIMEOUTS, spare_count=0):
+    def __init__(
+        self,
+        directory,
+        replica_count,
+        seed,
+        ports,
+        has_pool,
+        timeouts=LOCAL_TIMEOUTS,
+        spare_count=0,
+        site_partition=None,
+    ):
         """A spare replica is not started, and only the spares' own configuration names it."""
         self.timeouts = timeouts
         self.directory = directory
@@ -56,7 +66,7 @@ class Cluster:
         self.has_pool = has_pool
         self.workers = _plan_pool(directory) if has_pool else _plan_shard_workers()
         """By the name that the leader knows."""
-        self.snapshots = Snapshots(directory, seed, self._plan_disks() if has_pool else None)
+        self.snapshots = Snapshots(directory, seed, self._plan_disks() if has_pool else None, site_partition)
         self.worker_links = WorkerLinks(self.history, seed)
         self.network = Network(self._find_socket_owner, self.worker_links)
         self.nodes = {}
@@ -132,7 +142,7 @@ class Cluster:
             relays=relays,
             security=SecurityConfig(directory=str(self.directory / "credentials"), tls=False),
             worker=self._worker_config,
-            snapshots=SnapshotSettings(root=str(self.snapshots.root)),
+            snapshots=SnapshotSettings(root=str(self.snapshots.root), site_partition=self.snapshots.site_partition),
             training=TrainingSettings(weight="weight", l2=1e-5),
             timing=_TIMING,
             consensus=self.timeouts,

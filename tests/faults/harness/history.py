@@ -68,6 +68,8 @@ class History:
     rejection_counts: Counter = field(default_factory=Counter)
     disturbance_counts: Counter = field(default_factory=Counter)
     """How many submissions each message fault affected."""
+    suspensions: dict[str, range] = field(default_factory=dict)
+    """By site: the versions that can have been saved between the request to suspend it and its resumption."""
     highest_version: int = 0
     download_count: int = 0
     """Of coefficient files."""

@@ -23,8 +23,10 @@ def get_site(index):
 class Snapshots:
     """The hours repeat a few distinct contents through hard links, so that a long run needs little disk space."""
 
-    def __init__(self, directory, seed, disks=None):
+    def __init__(self, directory, seed, disks=None, site_partition=None):
         """`disks` maps further roots, such as a worker's disk, to the shards that they hold."""
+        self.site_partition = site_partition
+        """If set, each file's path names its site under this key."""
         self.root = directory / "snapshots"
         self._disks = (disks or {}) | {self.root: SHARDS}
         self._content_directory = directory / "contents"
@@ -53,7 +55,11 @@ class Snapshots:
             (root / snapshot).mkdir()
             for shard, path in self.get_paths(snapshot).items():
                 if shard in shards and (root == self.root or shard not in unreadable_shards):
-                    (root / snapshot / path.name).hardlink_to(path)
+                    directory = root / snapshot
+                    if self.site_partition:
+                        directory /= f"{shard}/{self.site_partition}={get_site(SHARDS.index(shard))}"
+                        directory.mkdir(parents=True)
+                    (directory / path.name).hardlink_to(path)
             (root / snapshot / "_SUCCESS").touch()
         return snapshot
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 
+from tests.faults.harness.snapshots import get_site
 from tests.support.reference import compute_objective, read_dataset, solve_reference
 
 
@@ -48,13 +49,14 @@ class Window:
         return float(min(shares))
 
 
-def find_window(snapshots, snapshot, requested_settings):
+def find_window(snapshots, snapshot, requested_settings, suspended_sites=()):
     settings, files = requested_settings[snapshot], []
     for age in range(settings.get("window", 1)):
         name = f"hour-{int(snapshot.removeprefix('hour-')) - age}"
         decay = 2 ** (-age / settings.get("half_life", np.inf))
-        for shard, path in snapshots.get_paths(name).items():
-            files.append(DataFile(f"{name}/{shard}" if age else shard, age, shard, path, decay))
+        for index, (shard, path) in enumerate(snapshots.get_paths(name).items()):
+            if get_site(index) not in suspended_sites:
+                files.append(DataFile(f"{name}/{shard}" if age else shard, age, shard, path, decay))
     return Window(files)
 
 

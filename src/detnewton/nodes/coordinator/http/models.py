@@ -10,6 +10,7 @@ from detnewton.api import (
     HEARTBEAT_HEADER,
     HEARTBEAT_OPTION,
     HEARTBEAT_SECONDS,
+    LEADER_HEADER,
     MAX_WAIT_SECONDS,
     UNCONFIRMED_HEADER,
     ErrorCode,
@@ -58,6 +59,8 @@ async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
         response.headers[HEARTBEAT_HEADER] = str(HEARTBEAT_SECONDS)
     if query.wait and replica.leader.term is not None:
         response.headers[EPOCH_HEADER] = str(replica.leader.term.epoch)
+    elif query.wait and (leader := replica.consensus.election.leader) and leader.name in replica.consensus.peer_urls:
+        response.headers[LEADER_HEADER] = replica.consensus.peer_urls[leader.name]
     return response
 
 
