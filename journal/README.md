@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Storing and serving id models](id-storage.md)
 - [The gate rejected healthy id models, and published null id columns](id-gate.md)
 - [Loading and scoring ids faster](id-speed.md)
+- [Id rounds waited for the GIL, and profiles sorted every column](id-gil-handoffs.md)
 
 ## Kernels and loading
 
@@ -759,3 +760,4 @@ The [manual](../README.md#documentation) describes the present product.
 - [Verifying convergence without a pooled round](verified-convergence.md)
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
+- [The row filter](row-filter.md)

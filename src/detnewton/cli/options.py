@@ -144,9 +144,14 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     """Add the options of `DataSettings`. An omitted option is None."""
     add_dialect_options(parser)
     group = parser.add_argument_group("columns and rows")
-    group.add_argument("--label", metavar="COLUMN", help="0/1, -1/+1 or boolean labels (default: label)")
+    group.add_argument(
+        "--label", metavar="COLUMN", help="0/1, -1/+1, booleans, or with --weight click rates (default: label)"
+    )
     group.add_argument("--weight", metavar="COLUMN", help="sample weights")
     group.add_argument("--offset", metavar="COLUMN", help="values added to the log-odds")
+    group.add_argument(
+        "--where", metavar="CONDITION", help="use only these rows, as in \"country = 'de' AND click = 1\" (SQL syntax)"
+    )
     for option, text in (
         ("--features", "comma-separated names or glob patterns (default: all other columns)"),
         ("--exclude", "comma-separated names or glob patterns that are not features"),
@@ -193,6 +198,11 @@ def add_optimizer_options(parser: argparse.ArgumentParser, *, has_penalties: boo
     )
     group.add_argument(
         "--half-life", type=float, metavar="N", help="halve a snapshot's weight for every N snapshots of age"
+    )
+    group.add_argument(
+        "--label-marker",
+        metavar="FILE",
+        help="for labels that arrive late: use only snapshots that have this file, such as _LABELS_FINAL",
     )
     group.add_argument(
         "--curvature",

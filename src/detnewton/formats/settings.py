@@ -10,6 +10,8 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from detnewton.cell_text import fold_name
+from detnewton.row_filter.parser import parse_filter
+from detnewton.row_filter.tree import RowFilter
 
 MAX_FEATURE_COUNT = 4096
 DEFAULT_MAX_IDS = 2**24
@@ -88,15 +90,27 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """Pairs of columns `A:B`. Each pair of their values, or of their buckets, has a coefficient."""
     bucket: tuple[str, ...] | UnsetType = UNSET
     """Names or glob patterns of the numeric features that also have a coefficient for each quantile bucket."""
+    where: str | UnsetType = UNSET
+    """A condition in SQL's syntax. A row for which it is not true has no effect."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.where is not UNSET:
+            parse_filter(self.where)
         for pair in self.cross or ():
             names = list(map(fold_name, pair.split(":")))
             if len(names) != 2 or not all(names) or names[0] == names[1]:
                 raise ValueError(f"cross must name two different columns as A:B, got {pair!r}")
             if fold_name(self.label) in names:
                 raise ValueError(f"cross {pair!r} must not use the label")
+
+    @property
+    def row_filter(self) -> RowFilter | None:
+        return None if self.where is UNSET else parse_filter(self.where)
+
+    def describe_selection(self) -> str:
+        """Return the clause that restricts a message about the rows to the selected ones."""
+        return f" among the rows that where {self.where[:200]!r} selects" if self.where else ""
 
     @property
     def needs_encoding(self) -> bool:
@@ -113,6 +127,8 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     """The number of consecutive snapshots to train on."""
     half_life: Annotated[float, Meta(gt=0)] | None = None
     """A snapshot's weight halves with every `half_life` snapshots of age."""
+    label_marker: str | UnsetType = UNSET
+    """The file that declares a snapshot's labels final. It replaces every other marker."""
     curvature: Curvature = Curvature.AUTO
     max_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
     minimum_coverage: Annotated[float, Meta(ge=MINIMUM_COVERAGE, le=1)] = MINIMUM_COVERAGE
@@ -134,6 +150,11 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
         for name, value in (("l2", self.l2), ("l1", self.l1), ("id_l2", self.id_l2 or 0.0)):
             if not math.isfinite(value):
                 raise ValueError(f"{name} must be finite, got {value}")
+        if self.label_marker is not UNSET and not re.fullmatch(r"_[A-Za-z0-9_-]{1,63}", self.label_marker):
+            raise ValueError(
+                "label_marker must be '_' followed by 1 to 63 letters, digits, '_' or '-', so that no listing takes "
+                f"the file for data, got {self.label_marker!r}"
+            )
         if (self.ids or self.cross or self.bucket) and (conflict := self.describe_id_conflict()):
             raise ValueError(conflict)
 

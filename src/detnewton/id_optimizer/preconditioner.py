@@ -16,7 +16,7 @@ from detnewton.id_optimizer.state import IdState, Preconditioner
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.id_optimizer.vectors import VectorStore
 from detnewton.numerics import reproducible
-from detnewton.numerics.ids.cholesky import factorize_semidefinite, pack_upper, solve_factored, unpack_upper
+from detnewton.numerics.ids.cholesky import factorize_semidefinite, solve_factored, unpack_upper
 from detnewton.numerics.ids.long_vectors import add_differences, dot_differences
 from detnewton.numerics.ids.signatures import INTERLEAVED_SUM_COUNT
 from detnewton.numerics.native import call_kernel
@@ -61,7 +61,7 @@ def build_preconditioner(state: IdState, sums: IdSums, store: VectorStore, threa
     if state.preconditioner and state.preconditioner.hierarchy == hierarchy:
         gram_digest = state.preconditioner.gram_digest
     else:
-        gram_digest = store.add_arrays(pack_upper(compute_basis_gram(hierarchy, arrays, sizes, thread_count)))
+        gram_digest = store.add_arrays(compute_basis_gram(hierarchy, arrays, sizes, thread_count))
     gram, packed = store.get_array(gram_digest, np.float64), sums.coarse_hessian.copy()
     packed[-len(gram) :] += id_l2 * gram
     matrix = unpack_upper(packed, dense_count + hierarchy.column_count)
@@ -76,6 +76,16 @@ def count_effective_ids(state: IdState, store: VectorStore) -> float:
     assert state.preconditioner
     weighted_inverses = store.get_array(state.preconditioner.inverse_pivots_digest)[: state.id_count]
     return max(state.id_count - state.id_l2 * float(weighted_inverses.sum(dtype=np.float64)) / _FINE_WEIGHT, 0.0)
+
+
+def count_grouped_ids(state: IdState, store: VectorStore, group_sizes: np.ndarray) -> np.ndarray:
+    """Return each field's degrees of freedom. Equal columns act as one id whose penalty is divided by their count."""
+    assert state.preconditioner and state.layout
+    weighted_inverses, counts = store.get_array(state.preconditioner.inverse_pivots_digest), []
+    for field, size in enumerate(group_sizes.tolist()):
+        shares = np.maximum(1 - state.id_l2 / _FINE_WEIGHT * weighted_inverses[state.layout.get_range(field)], 0)
+        counts.append(np.sum(shares / (1 + (size - 1) * shares), dtype=np.float64))
+    return np.array(counts)
 
 
 def compute_basis_penalties(state: IdState) -> np.ndarray:

@@ -20,6 +20,7 @@ from detnewton.optimizer.column_modes import ColumnModes, combine_modes, sample_
 from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums, combine_losses, sum_losses
 from detnewton.optimizer.row_sample import sample_rows
 from detnewton.optimizer.segment_sums import SegmentSums, combine_segments, sum_segments
+from detnewton.optimizer.served_sums import ServedSums, combine_served_sums
 
 _Part = TypeVar("_Part")
 
@@ -106,6 +107,8 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     losses: LossSums | None = None
     modes: dict[int, ColumnModes] = {}
     """For `SnapshotQuery.score_ages`. Each split returns them once, with its moments."""
+    served: ServedSums | None = None
+    """Of the newest snapshot."""
 
     def count_bytes(self) -> int:
         arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
@@ -113,6 +116,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         arrays += [item.click_shifts for item in self.columns.values() if item.click_shifts is not None]
         arrays += [item.segments.values for item in self.scores.values() if item.segments]
         arrays += [item.entries for item in self.modes.values()]
+        arrays += [self.served.histograms] if self.served else []
         return sum(array.nbytes for array in (*arrays, *(self.losses.list_arrays() if self.losses else ())))
 
     def is_well_formed(self, query: SnapshotQuery, feature_count: int, candidate_count: int, has_current: bool) -> bool:
@@ -129,6 +133,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and self.scores.keys() | self.modes.keys() <= set(query.score_ages)
             and all(item.is_well_formed(feature_count) for item in self.modes.values())
             and all(item.segments.is_well_formed(feature_count) for item in scores if item.segments)
+            and (self.served is None or self.served.is_well_formed())
             and self.columns.keys() <= set(query.column_ages)
             and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
             and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
@@ -213,6 +218,7 @@ class SnapshotAccumulator:
         self._column_parts: list[tuple[int, int, _ColumnPart]] = []
         self._mode_parts: list[tuple[int, int, ColumnModes]] = []
         self._segment_parts: list[tuple[int, tuple[int, int], SegmentSums]] = []
+        self._served_parts: list[tuple[tuple[int, int], ServedSums]] = []
 
     def add_columns(self, age: int, split_index: int, rows: SplitRows, sample: ColumnSample | None = None) -> None:
         """`sample` is set if `rows` is a summary."""
@@ -231,6 +237,10 @@ class SnapshotAccumulator:
         if age in self._score_ages and age in self._detailed_ages and rows.moments.weight_sum > 0:
             sums = sum_segments(part, rows.moments, part is rows.slices[0], models)
             self._segment_parts.append((age, (split_index, part.block.first_row), sums))
+
+    def add_served_sums(self, split_index: int, block: RowBlock, sums: ServedSums | None) -> None:
+        if sums:
+            self._served_parts.append(((split_index, block.first_row), sums))
 
     def add_margins(
         self,
@@ -269,7 +279,9 @@ class SnapshotAccumulator:
         modes = {age: combine_modes(parts) for age, parts in _group_by_age(self._mode_parts).items()}
         loss_parts = [sums for _, sums in sorted(self._loss_parts, key=itemgetter(0))]
         losses = combine_losses(loss_parts) if loss_parts else None
-        return SnapshotSums(scores, columns, losses, modes) if scores or columns or losses or modes else None
+        served_parts = [sums for _, sums in sorted(self._served_parts, key=itemgetter(0))]
+        served = combine_served_sums(served_parts) if served_parts else None
+        return SnapshotSums(scores, columns, losses, modes, served) if scores or columns or losses or modes else None
 
 
 def _group_by_age(parts: Sequence[tuple[int, object, _Part]]) -> dict[int, list[_Part]]:
@@ -285,7 +297,7 @@ def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) ->
     weight_sum = float(weights.sum())
     statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
     squares = weights**2
-    squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
+    squared_weight_sums = float(squares @ (1 - labels) ** 2), float(squares @ labels**2)
     regression = _sum_offset_regression(weights / weight_sum, labels, margins, offsets)
     offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
     offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum
@@ -309,13 +321,13 @@ def _sum_magnitudes(rows: SplitRows) -> np.ndarray:
     stride = math.ceil(rows.row_count / np.clip(_SAMPLED_CELL_COUNT // max(feature_count, 1), 64, 2048))
     blocks, sums = [part.block for part in rows.slices], np.zeros((3, feature_count))
     for block in blocks:
-        tile_indices, row_indices = np.divmod(stride * np.flatnonzero(block.weights[::stride]), block.tiles.shape[2])
-        sums += _sum_logarithms(block.tiles[tile_indices, :feature_count, row_indices], block.shifts, block.units)
+        cells = block.get_cells(stride * np.flatnonzero(block.weights[::stride]))
+        sums += _sum_logarithms(cells, block.shifts, block.units)
     is_sparse = (sums[0] < _MIN_NONZERO_CELL_COUNT) & (rows.moments.minima < rows.moments.maxima) & (stride > 1)
-    for column in np.flatnonzero(is_sparse):
+    for column in np.flatnonzero(is_sparse).tolist():
         sums[:, column] = 0
         for block in blocks:
-            cells = block.tiles[:, column].ravel()
+            cells = block.get_column(column)
             cells = cells[(block.weights > 0) & ((cells != 0) | (block.shifts[column] != 0))]
             sums[:, column] += _sum_logarithms(cells, block.shifts[column], block.units[column])
             if sums[0, column] >= _MIN_NONZERO_CELL_COUNT:

@@ -73,7 +73,8 @@ def _evaluate_losses(
         margin = residuals[i] + intercept
         residual, loss = evaluate_row(margin, labels[i])
         margins[i] = min(max(margin, -MAX_MARGIN), MAX_MARGIN)
-        curvature = abs(residual) * (1 - abs(residual)) * (abs(residual) > _MIN_RESIDUAL)
+        probability = min(abs(residual + labels[i] * (labels[i] < 1)), 1.0)  # Of a non-click if the label is 1.
+        curvature = probability * (1 - probability) * (probability > _MIN_RESIDUAL)
         residuals[i], curvatures[i] = weights[i] * residual, weights[i] * curvature
         residual_sum += weights[i] * residual
         loss_sum += weights[i] * loss
@@ -82,22 +83,28 @@ def _evaluate_losses(
 
 
 @compile_kernel()
-def add_squared_norms(tiles: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray) -> None:
+def add_squared_norms(
+    tiles: np.ndarray, positions: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, norms: np.ndarray
+) -> None:
     """Add the square of each `multipliers[j] * cell + addends[j]` to its row's entry."""
     for t in range(len(tiles)):
         for j in range(len(multipliers)):
-            cells, sums, multiplier, addend = tiles[t, j], norms[t * tiles.shape[2] :], multipliers[j], addends[j]
+            cells = tiles[t, positions[j]]
+            sums, multiplier, addend = norms[t * tiles.shape[2] :], multipliers[j], addends[j]
             for i in range(len(cells)):
                 value = multiplier * cells[i] + addend
                 sums[i] += value * value
 
 
 @compile_kernel()
-def measure_extremes(tiles: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray) -> None:
+def measure_extremes(
+    tiles: np.ndarray, positions: np.ndarray, centers: np.ndarray, curvatures: np.ndarray, extremes: np.ndarray
+) -> None:
     """Set `extremes` to the bits of each column's largest float32 deviation in a row of positive curvature."""
     for t in range(len(tiles)):
         for j in range(len(centers)):
-            cells, weights, center, largest = tiles[t, j], curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
+            cells = tiles[t, positions[j]]
+            weights, center, largest = curvatures[t * tiles.shape[2] :], centers[j], extremes[j]
             for i in range(len(cells)):
                 bits = np.float32(abs(cells[i] - center)).view(np.int32)
                 largest = max(largest, bits if weights[i] > 0 else np.int32(0))
@@ -190,19 +197,49 @@ def _add_block_products(
 
 
 @compile_kernel()
-def count_votes(
-    child_slots: np.ndarray,
-    parent_slots: np.ndarray,
-    parent_indices: np.ndarray,
-    weights: np.ndarray,
-    candidates: np.ndarray,
-    surpluses: np.ndarray,
+def count_votes(jobs: np.ndarray, parent_indices: np.ndarray, candidates: np.ndarray, surpluses: np.ndarray) -> None:
+    """Let each row vote for its parent's index, in the majority vote of its child slot.
+
+    A job has a row count, and the addresses of those rows' child slots, parent slots and weights.
+    """
+    for job in range(len(jobs)):
+        child_slots = numba.carray(cast_address(jobs[job, 1]), jobs[job, 0], np.uint32)
+        parent_slots = numba.carray(cast_address(jobs[job, 2]), jobs[job, 0], np.uint32)
+        weights = numba.carray(cast_address(jobs[job, 3]), jobs[job, 0], np.float64)
+        for i in range(len(child_slots)):
+            prefetch_item(candidates, child_slots, i)
+            prefetch_item(surpluses, child_slots, i)
+            add_vote(child_slots[i], parent_indices[parent_slots[i]], weights[i], candidates, surpluses)
+
+
+@compile_kernel()
+def take_slots(addresses: np.ndarray, row_bounds: np.ndarray, rows: np.ndarray, output: np.ndarray) -> None:
+    """Gather `rows[row_bounds[part] : row_bounds[part + 1]]` from the slots at each `addresses[part, field]`."""
+    for part in range(len(addresses)):
+        part_rows = rows[row_bounds[part] : row_bounds[part + 1]]
+        for field in range(len(output)):
+            slots = numba.carray(cast_address(addresses[part, field]), 1, np.uint32)
+            for i in range(len(part_rows)):
+                prefetch_item(slots, part_rows, i)
+                output[field, row_bounds[part] + i] = slots[np.uint64(part_rows[i])]
+
+
+@compile_kernel()
+def select_rows(
+    curvatures: np.ndarray, scale: float, densities: np.ndarray, draws: np.ndarray, rows: np.ndarray, count: np.ndarray
 ) -> None:
-    """Let each row vote for its parent's index, in the majority vote of its child slot."""
-    for i in range(len(child_slots)):
-        prefetch_item(candidates, child_slots, i)
-        prefetch_item(surpluses, child_slots, i)
-        add_vote(child_slots[i], parent_indices[parent_slots[i]], weights[i], candidates, surpluses)
+    """Write the `count` rows whose uniform draw is below their rate, which is `scale * curvature * density`.
+
+    The start of `draws` receives their scaled curvatures divided by their rates.
+    """
+    position = np.uint64(0)
+    for i in range(len(draws)):
+        curvature = scale * curvatures[i]
+        rate = min(curvature * densities[i], 1.0)
+        if draws[i] < rate:
+            rows[position], draws[position] = i, curvature / rate
+            position += np.uint64(1)
+    count[0] = position
 
 
 @compile_kernel()
