@@ -57,7 +57,7 @@ def test_v4_batch_is_measured_and_shows_its_vector_length(tmp_path, monkeypatch,
     batch = pa.record_batch({"a": COLUMNS[name], "x": np.zeros(ROW_COUNT), "v": VECTORS, "b": COLUMNS["string"]})
     path = write_v4_stream(tmp_path / "a.arrow", batch, codec)
     monkeypatch.setattr(tables, "validate_batch", lambda *_: pytest.fail("a batch was read"))
-    assert read_vector_lengths(build_source(path)) == {"v": 7}
+    assert read_vector_lengths(build_source(path)) == {"v": 7} | ({"a.b": 125} if name == "struct" else {})
     assert 2_000_000 < measure_peak_bytes(path) < 2_200_000
 
 

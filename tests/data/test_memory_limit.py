@@ -30,9 +30,10 @@ def build_source(path, snapshot="hour"):
     )
 
 
-def scan_sources(pipeline, sources, *window):
-    pipeline.allocate_splits(dict(enumerate(sources)), COLUMNS, *(window or [["hour"]]))
-    return sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan(range(len(sources)))))
+def scan_sources(pipeline, sources, snapshots=("hour",), slot=""):
+    pipeline.allocate_splits(dict(enumerate(sources)), COLUMNS, snapshots, slot)
+    scan = pipeline.start_scan(range(len(sources)), slot=slot)
+    return sum(rows.row_count for _, _, rows in pipeline.read_scan(scan))
 
 
 def write_batches(path, columns, batch_row_count, create_writer=pa.ipc.new_file, compression=None):

@@ -236,3 +236,11 @@ def test_scan_under_a_small_limit_reads_a_long_row_group_at_most_20_times(tmp_pa
     read_count = (count_read_bytes() - initial_bytes) / path.stat().st_size
     assert read_count >= 1
     check_expectation(read_count <= 20, read_count)
+
+
+def test_vector_below_a_null_struct_does_not_set_the_length(tmp_path, monkeypatch):
+    vectors = pa.array([[0.0] * 3, None, [0.0] * 7])
+    structs = pa.StructArray.from_arrays([np.zeros(3), vectors], ["x", "v"], mask=pa.array([True, False, False]))
+    path = write_batches(tmp_path / "a.arrow", {"label": np.zeros(3), "user": structs}, 3)
+    monkeypatch.setattr(tables, "validate_batch", lambda *_: pytest.fail("a batch was read"))
+    assert tables.open_table(build_source(path).files[0], DataSettings()).vector_lengths == {"user.v": 7}

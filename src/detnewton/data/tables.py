@@ -215,7 +215,7 @@ def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
         if file.format is FileFormat.ARROW:
             with (file := file.buffer_ends()).open_metadata_input() as source, suppress(*CORRUPTION_ERRORS):
                 length = find_vector_length(source, field.name, is_remote=not file.is_local)
-                if length is not None or (file.is_local and "." not in field.name):  # It finds no field of a struct.
+                if length is not None or file.is_local:
                     return length
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
