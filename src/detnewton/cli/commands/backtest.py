@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -27,12 +28,14 @@ from detnewton.cli.options import (
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
 from detnewton.client import Client
-from detnewton.cluster import backtest
 from detnewton.cluster.training import open_series_trainer
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.files import write_atomically
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Evaluation, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+
+if TYPE_CHECKING:
+    from detnewton.cluster.backtest import BacktestReport, BacktestStep
 
 PLOT_SUFFIXES = ".png", ".svg", ".pdf"
 INCOMPLETE_SNAPSHOT_TIMEOUT_SECONDS = 10.0
@@ -62,6 +65,8 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def run_backtest(arguments: argparse.Namespace) -> None:
+    from detnewton.cluster import backtest
+
     _check_arguments(arguments)
     client = create_client(arguments, arguments.model) if arguments.root is None else None
     snapshots, pattern = _list_snapshots(arguments, client)
@@ -155,11 +160,11 @@ def _run_on_cluster(client: Client, snapshot: str, baseline_version: int, /, **f
     return status
 
 
-def _describe_outcome(step: backtest.BacktestStep) -> str:
+def _describe_outcome(step: "BacktestStep") -> str:
     return "failed" if step.version is None else "rejected" if step.is_rejected else "converged"
 
 
-def _encode_csv(report: backtest.BacktestReport) -> bytes:
+def _encode_csv(report: "BacktestReport") -> bytes:
     evaluation_names = [*Evaluation.__struct_fields__, "weight_sum", "is_estimate"]
     step_names = ["version", "round_count", "coverage", "reason"]
     writer = csv.writer(output := io.StringIO(), lineterminator="\n")
@@ -170,7 +175,7 @@ def _encode_csv(report: backtest.BacktestReport) -> bytes:
     return output.getvalue().encode()
 
 
-def _describe_report(report: backtest.BacktestReport) -> str:
+def _describe_report(report: "BacktestReport") -> str:
     rows = []
     for step in report.steps:
         outcome = _describe_outcome(step)

@@ -7,8 +7,8 @@ connection by `MessageChannel.protocol_version`. See journal/rolling-changes.md.
 
 from collections.abc import Mapping
 
-PROTOCOL_VERSION = 8
-MIN_PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
+MIN_PROTOCOL_VERSION = 9
 MAX_VERSION_PARAMETER = "max_version"
 VERSION_HEADER = "Detnewton-Protocol-Version"
 CONNECT_PATH = f"/v{MIN_PROTOCOL_VERSION}/connect"
