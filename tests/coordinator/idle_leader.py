@@ -52,10 +52,10 @@ def list_running_ids(term):
     return [retrain.id for retrain in term.state.list_running()]
 
 
-async def publish_active_retrain(term, state=RetrainState.PUBLISHED, **fields):
+async def publish_active_retrain(term, state=RetrainState.PUBLISHED, retrain=None, **fields):
     """Save the last round of the running retrain, and return its version. `fields` are those of its model."""
     async with term.lock_writes():
-        [retrain], version = term.state.list_running(), await term.log.get_next_version()
+        [retrain], version = [retrain] if retrain else term.state.list_running(), await term.log.get_next_version()
         commit = build_commit(version, state=state, retrain_id=retrain.id)
         model = replace(commit.model, snapshot=retrain.request.snapshot.name, **fields)
         await term.save_commit(retrain, replace(commit, model=model), 0.0)

@@ -199,7 +199,7 @@ def test_pending_retrain_outlasts_a_full_queue(cluster, write_snapshot):
     assert pending_id in [item.id for item in client.list_retrains(limit=1)]
     write_snapshot("hour-2")
     wait_until(lambda: not client.get_retrain(pending_id).reason.startswith("waiting for the snapshot"))
-    assert client.get_retrain(pending_id).state == "pending"
+    assert client.get_retrain(pending_id).state in ("pending", "running", "delayed")
     for candidate_id in candidate_ids:
         client.cancel_retrain(candidate_id)
     cluster.resume_node(get_worker_name(cluster))

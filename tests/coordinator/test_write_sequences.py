@@ -247,11 +247,12 @@ class Simulation:
         return "failover"
 
     async def run_last_round(self):
-        if (retrain := next(iter(self.term.state.list_running()), None)) is None:
+        if not (running := self.term.state.list_running()):
             return None
+        retrain = self.random.choice(running)
         state, job = self.random.choice([RetrainState.PUBLISHED] * 4 + [RetrainState.REJECTED]), get_job(retrain)
         try:
-            version = await publish_active_retrain(self.term, state, l2=job.l2, label=job.label)
+            version = await publish_active_retrain(self.term, state, retrain, l2=job.l2, label=job.label)
         except ApiError as error:
             await leader._end_attempt(self.term, retrain, error)
             return None
