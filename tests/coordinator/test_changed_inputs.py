@@ -35,13 +35,13 @@ def cluster(start_cluster, tmp_path, write_hour):
 def test_gate_weighs_the_inputs_that_settings_drop_against_those_that_they_add(cluster):
     client, settings = cluster.client, {"exclude": ["a_copy"], "categorical": ["slot"], "offset": "prior"}
     run_retrain(client, "hour-0", **settings)
-    for column, changed in {
-        "b": settings | {"reserved_columns": ["b"]},
-        "slot": {"exclude": ["a_copy"], "offset": "prior"},
-        "prior": {"exclude": ["a_copy", "prior"], "categorical": ["slot"]},
+    for cause, changed in {
+        "omit its column 'b'": settings | {"reserved_columns": ["b"]},
+        "its column 'slot' has become numeric": {"exclude": ["a_copy"], "offset": "prior"},
+        "omit its column 'prior'": {"exclude": ["a_copy", "prior"], "categorical": ["slot"]},
     }.items():
         status = client.wait_for_retrain(client.submit_retrain("hour-1", **changed), timeout_seconds=60)
-        assert status.state == "rejected" and f"omit its column {column!r}" in status.reason
+        assert status.state == "rejected" and cause in status.reason
     run_retrain(client, "hour-1", **settings | {"exclude": ["a"]})
 
 
