@@ -31,6 +31,6 @@ information. So inflated snapshots are found first, and a snapshot with an unfit
 **Measured.** `benchmarks.gate_week` has no wrong verdict in 169 hours. Every count of `benchmarks.gate_errors --first-seed 7400 --settings 8 --hours 24`
 equals that of release 0.4.0, in 280 retrains. Its features are continuous, so it has no segments.
 
-**Open.** The limits are in the [manual](../docs/training.md#the-release-gate).
+**Open.** The limits are in the [manual](../docs/release-gate.md).
 
 **Tests.** `tests/verdicts/test_combined_faults.py`.

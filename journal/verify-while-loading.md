@@ -64,7 +64,7 @@ Seconds of five warm retrains (three on the store), with the versions alternatin
 
 ## Limits
 
-[The manual](../docs/data.md#file-hashes) lists what still takes another read. A repeated read of a streamed split is compared with its verified chunks' content hashes.
+[The manual](../docs/manifests.md#file-hashes) lists what still takes another read. A repeated read of a streamed split is compared with its verified chunks' content hashes.
 
 ## Tests
 
