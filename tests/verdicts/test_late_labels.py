@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from detnewton.client import Client
 from detnewton.formats.settings import TrainingSettings
 from tests.support.commands import run_command
 from tests.support.shards import write_columns
@@ -57,15 +58,15 @@ def test_the_recipe_publishes_the_true_conversion_rate(start_cluster, tmp_path):
         run_pipeline(root := tmp_path / "data", hour)
     options = *read_recipe_options(), "--set=models.conversion.schedule.interval_seconds=0.2"
     client = (cluster := start_cluster(root, "--workers=2", *options, replica_count=1)).client
+    conversion_client = Client(cluster.urls, cluster.reader_token, model="conversion")
 
     def wait_for_publication(hour):
         def is_published():
             return any((s.snapshot, s.state) == (f"hour-{hour}", "published") for s in client.list_retrains())
 
         wait_until(is_published)
-        model = client.get_model(model="conversion")
+        model = conversion_client.get_model()
         assert [model.snapshot, *model.older_snapshots] == [f"hour-{older}" for older in range(hour, -1, -1)]
-        print("CAL", compute_calibrations(model))
         assert compute_calibrations(model) == pytest.approx([1, 1], abs=0.025)
 
     wait_for_publication(1)
@@ -81,8 +82,7 @@ def test_the_recipe_publishes_the_true_conversion_rate(start_cluster, tmp_path):
     assert client.get_retrain(early_id).served_evaluation.calibration == pytest.approx(1, abs=0.025)
 
     status = run_retrain(cluster, 7, model="unmarked", label="converted", features=["x", "is_expensive"])
-    print("CAL", compute_calibrations(client.get_model(status.version, model="unmarked")))
-    assert compute_calibrations(client.get_model(status.version, model="unmarked")).max() < 0.6
+    assert compute_calibrations(client.get_model(status.version)).max() < 0.6
 
 
 def test_train_uses_only_snapshots_whose_labels_are_final(tmp_path):

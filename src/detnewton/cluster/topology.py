@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import get_type_hints
+from typing import Any, get_type_hints
 from urllib.parse import urlsplit
 
 import msgspec
@@ -31,6 +31,7 @@ ADJUSTABLE_SECTIONS = (
     "history",
     "logging",
     "models",
+    "priority",
     "schedule",
     "snapshots",
     "timing",
@@ -51,10 +52,15 @@ class Topology:
     """The number of workers that read any file. None runs one worker for each shard."""
     tls: bool = False
     training: TrainingSettings = field(default_factory=TrainingSettings)
-    overrides: Mapping[str, Mapping[str, object]] = field(default_factory=dict)
-    """Values for the `ADJUSTABLE_SECTIONS` of the configuration, by section and key."""
+    overrides: Mapping[str, Any] = field(default_factory=dict)
+    """Values for the `ADJUSTABLE_SECTIONS` of the configuration, as nested tables."""
 
     def __post_init__(self) -> None:
+        for name, values in self.overrides.items():
+            if name not in ADJUSTABLE_SECTIONS:
+                raise InputError(f"section {name!r} cannot be set; the sections are {', '.join(ADJUSTABLE_SECTIONS)}")
+            if name != "priority" and not isinstance(values, dict):
+                raise InputError(f"{name!r} is a section: expected SECTION.KEY=VALUE, got {name}={values!r}")
         if self.replica_count not in REPLICA_COUNTS:
             raise InputError(f"replica_count must be one of {REPLICA_COUNTS}, got {self.replica_count}")
         if self.pool_size is not None and not 1 <= self.pool_size <= MAX_POOL_SIZE:
@@ -127,10 +133,11 @@ def build_config(
         consensus=LOCAL_TIMEOUTS,
         timing=TimingSettings(suspicion_factor=max(load_factor, 1.0)),
     )
-    # Each step validates the whole, and a schedule is valid only with the roots that `snapshots` sets.
-    for section, values in sorted(topology.overrides.items(), key=lambda item: item[0] != "snapshots"):
-        config = _override_section(config, section, values)
-    return config
+    sections = {name: _override_section(config, name, values) for name, values in topology.overrides.items()}
+    try:
+        return DeploymentConfig(**msgspec.structs.asdict(config) | sections)
+    except ValueError as error:
+        raise InputError(f"invalid setting: {error}") from error
 
 
 def _build_coordinators(
@@ -169,12 +176,16 @@ def _reserve_url_port(ports: PortReservations, url: str | None) -> int | None:
     return port
 
 
-def _override_section(config: DeploymentConfig, name: str, values: Mapping[str, object]) -> DeploymentConfig:
-    if name not in ADJUSTABLE_SECTIONS:
-        raise InputError(f"section {name!r} cannot be set; the sections are {', '.join(ADJUSTABLE_SECTIONS)}")
+def merge_tables(base: Any, changes: Any) -> Any:
+    """Return `base` with the values of `changes`. Tables are merged at every depth, and other values are replaced."""
+    if not (isinstance(base, dict) and isinstance(changes, dict)):
+        return changes
+    return base | {key: merge_tables(base.get(key), value) for key, value in changes.items()}
+
+
+def _override_section(config: DeploymentConfig, name: str, values: object) -> Any:
     section_type = get_type_hints(DeploymentConfig, include_extras=True)[name]
     try:
-        section = msgspec.convert(msgspec.to_builtins(getattr(config, name)) | values, section_type)
-        return DeploymentConfig(**msgspec.structs.asdict(config) | {name: section})
+        return msgspec.convert(merge_tables(msgspec.to_builtins(getattr(config, name)), values), section_type)
     except ValueError as error:
         raise InputError(f"invalid setting in section {name!r}: {error}") from error

@@ -2,10 +2,12 @@
 
 import argparse
 import contextlib
+import functools
+import json
 import time
 import tomllib
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from detnewton.api import FINISHED_STATES
 from detnewton.cli.options import (
@@ -21,7 +23,7 @@ from detnewton.cli.output import print_progress
 from detnewton.client import UnavailableError
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
-from detnewton.cluster.topology import REPLICA_COUNTS, Topology
+from detnewton.cluster.topology import REPLICA_COUNTS, Topology, merge_tables
 from detnewton.formats.settings import TrainingSettings
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -65,7 +67,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="SECTION.KEY=VALUE",
-        help="a line of the configuration, such as timing.deadline_seconds=60; repeatable",
+        help="a line of the configuration, such as timing.deadline_seconds=60 or models.de.training.l2=0.1; repeatable",
     )
     add_training_options(up)
 
@@ -77,24 +79,20 @@ def _parse_sites(text: str) -> tuple[int, list[str]]:
     return len(names), names
 
 
-def _parse_override(text: str) -> tuple[str, str, object]:
-    name, separator, value = text.partition("=")
-    section, _, key = name.strip().partition(".")
-    if not (separator and key):
-        raise argparse.ArgumentTypeError(f"expected SECTION.KEY=VALUE, got {text!r}")
-    try:
-        return section, key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        return section, key, value
+def _parse_override(text: str) -> dict[str, Any]:
+    """Return the nested tables of one TOML line. A value that is not valid TOML is a string."""
+    key, separator, value = text.partition("=")
+    for literal in (value, json.dumps(value, ensure_ascii=False)) if separator else ():
+        with contextlib.suppress(tomllib.TOMLDecodeError):
+            return tomllib.loads(f"{key} = {literal}")
+    raise argparse.ArgumentTypeError(f"expected SECTION.KEY=VALUE, got {text!r}")
 
 
 def run_cluster(arguments: argparse.Namespace) -> None:
     check_separation(arguments.data_directory, arguments.state_directory)
-    overrides: dict[str, dict[str, object]] = {}
-    for section, key, value in arguments.overrides:
-        overrides.setdefault(section, {})[key] = value
+    overrides: dict[str, Any] = functools.reduce(merge_tables, arguments.overrides, {})
     if arguments.memory_limit is not None:
-        overrides.setdefault("worker", {})["memory_limit"] = arguments.memory_limit
+        overrides = merge_tables(overrides, {"worker": {"memory_limit": arguments.memory_limit}})
     site_count, site_names = arguments.sites
     topology = Topology(
         replica_count=arguments.replicas,
