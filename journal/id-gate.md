@@ -56,7 +56,10 @@ The first version capped the harm at what the model in service expected of the f
 | One of them, nested in another | 0.6% | Passes |
 | A list of 40 | 7.5% | Rejected |
 
-Renumbered ids pass a window of one. In a longer one the older rows cancel the candidate's gain, and they are rejected (open).
+Any loss of gain counted at first. Renumbered ids were then rejected in a window of one that followed a window of three, whose
+larger sample had gained 1.2% more. The candidate must now have lost three quarters of the gain, as a slope of 1/2 implies.
+
+Renumbered ids pass a window of one or two. In a longer one the older rows cancel the candidate's gain, and they are rejected (open).
 
 ## Ids that occur together
 

@@ -8,7 +8,6 @@ from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator import leader, operations
 from tests.coordinator.idle_leader import run_leader, submit_snapshot
 from tests.history.replicas import build_commit
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 FREE_BYTES = 50_000
@@ -16,7 +15,6 @@ RECORD_BYTES = {"hour-1": 60_000, "hour-2": 1000}
 MAX_ATTEMPT_COUNT = 20
 
 
-@expect_known_issue("a delayed retrain stays first in the queue")
 async def test_retrain_whose_record_fits_on_no_disk_does_not_block_the_next(deployment, monkeypatch):
     """They train different models, because a newer snapshot supersedes a retrain of its own model."""
 
@@ -47,4 +45,4 @@ async def test_retrain_whose_record_fits_on_no_disk_does_not_block_the_next(depl
         if is_blocked := not is_published():
             await operations.cancel_retrain(term, large_id, revision=None)
             await wait_until_async(is_published)
-    check_expectation(not is_blocked, attempted_snapshots)
+    assert not is_blocked, attempted_snapshots

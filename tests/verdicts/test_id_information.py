@@ -35,10 +35,15 @@ def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluste
     assert run_retrain(cluster, 5).state == "published"
 
 
-@pytest.mark.xfail(strict=True, reason="the older snapshot's opposite effects cancel the candidate's gain")
-def test_renumbered_ids_are_fit_in_a_window(cluster):
-    write_hour(cluster, 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
-    assert run_retrain(cluster, 1, window=2).state == "published"
+CANCELLED_GAIN = pytest.mark.xfail(strict=True, reason="the older snapshots' effects cancel the candidate's gain")
+
+
+@pytest.mark.parametrize("window", [2, pytest.param(4, marks=CANCELLED_GAIN)])
+def test_renumbered_ids_are_fit_in_a_window(cluster, window):
+    for hour in range(1, window - 1):
+        write_hour(cluster, hour, generate_columns(hour))
+    write_hour(cluster, window - 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
+    assert run_retrain(cluster, window - 1, window=window).state == "published"
 
 
 @pytest.mark.xfail(strict=True, reason="the noisy loss of a small hour excuses a third of the optimism")

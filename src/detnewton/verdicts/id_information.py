@@ -39,7 +39,8 @@ def measure_fields(sums: FieldSums, fits: FieldFits, window: Losses) -> FieldInf
 def check_fields(fields: FieldInformation, table: NamedTable | None, max_increase: float) -> FailedCheck | None:
     """`table` is from `accept_fields`."""
     (accepted,) = np.nan_to_num(select_fields(table, fields.names, 1))
-    harms = np.maximum(accepted - fields.gains, 0.0) * fields.is_contradicted
+    # A slope of 1/2 leaves a quarter of the gain. A smaller sample alone also lowers the gain, but by less.
+    harms = np.maximum(accepted - fields.gains, 0.0) * (fields.is_contradicted & (fields.gains < accepted / 4))
     if not harms.sum() > max_increase:
         return None
     index, other_count = int(harms.argmax()), np.count_nonzero(harms) - 1
