@@ -77,7 +77,7 @@ ARGUMENTS = {
 """By module. Text after a colon distinguishes further runs."""
 CHILD_PROGRAMS = {"id_peer_fits": "id_peers", "peer_fits": "peers", "elastic_net_fits": "elastic_net"}
 """With the benchmark that starts each."""
-DEPLOYMENT_PROGRAMS = ["faults", "gradients", "machine", "nodes", "prepare", "report", "retrains", "versions"]
+DEPLOYMENT_PROGRAMS = ["faults", "gradients", "hashes", "machine", "nodes", "prepare", "report", "retrains", "versions"]
 SPARK_PROGRAMS = ["spark_job", "spark_output"]
 
 
@@ -152,6 +152,8 @@ def test_deployment_benchmark_runs(tmp_path):
         options += ["--workers", *(f"east={host}" for host in hosts)]
         run_benchmark("deployment.prepare", plan, *options, "--series=default,rows=20000,files=2,cases=cold")
         run_on_hosts("machine", "generate", "default")
+        with start_benchmark("deployment.hashes", plan, hosts[1], "default", output=subprocess.DEVNULL):
+            run_benchmark("deployment.hashes", plan, hosts[0], "default")
         stack.callback(run_on_hosts, "machine", "kill")
         run_on_hosts("machine", "start")
         run_benchmark("deployment.retrains", plan, hosts[0], "default", "--pause-seconds=0")

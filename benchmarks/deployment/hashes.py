@@ -4,6 +4,7 @@ Each worker machine hashes its first copies and posts the result to every replic
 """
 
 import argparse
+import contextlib
 import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -23,30 +24,30 @@ TIMEOUT_SECONDS = 300
 RETRY_SECONDS = 1
 
 
-def send_hashes(url, host, hashes):
+def send_hashes(url, path, host, hashes):
+    """Retry until the machine accepts `path`. It may still be receiving the hashes of another series or hour."""
     deadline, address = time.monotonic() + TIMEOUT_SECONDS, urlsplit(url)
-    while True:
+    while time.monotonic() < deadline:
         connection = http.client.HTTPConnection(address.hostname, address.port + PORT_OFFSET, timeout=30)
-        try:
-            connection.request("POST", "/", msgspec.json.encode([host, hashes]))
-            connection.getresponse().read()
-            return
-        except OSError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(RETRY_SECONDS)
+        with contextlib.suppress(OSError), contextlib.closing(connection):
+            connection.request("POST", path, msgspec.json.encode([host, hashes]))
+            if connection.getresponse().status == http.client.NO_CONTENT:
+                return
+        time.sleep(RETRY_SECONDS)
+    raise TimeoutError(f"{address.hostname} did not accept the hashes of {path} within {TIMEOUT_SECONDS} s")
 
 
-def receive_hashes(replica, hosts):
+def receive_hashes(replica, path, hosts):
     """Return the rows of `hash_own_files` from all `hosts`."""
     hashes_by_host, address = {}, urlsplit(replica.url)
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             host, hashes = msgspec.json.decode(self.rfile.read(int(self.headers["Content-Length"])))
-            self.send_response_only(http.client.NO_CONTENT)
+            self.send_response_only(http.client.NO_CONTENT if self.path == path else http.client.NOT_FOUND)
             self.end_headers()
-            hashes_by_host[host] = hashes
+            if self.path == path:
+                hashes_by_host[host] = hashes
 
     class Server(ThreadingHTTPServer):
         request_queue_size = len(hosts)
@@ -72,13 +73,14 @@ def main():
     plan, config = load_plan(arguments.directory), load_config(arguments.directory / CONFIG_NAME)
     host, name, series = arguments.host, arguments.name, plan.series[arguments.name]
     hours, machine = range(series.hours) if arguments.hour is None else [arguments.hour], plan.machines[host]
+    path = f"/{name}/{hours[0]}"
     with ThreadPoolExecutor(len(config.coordinators) + 1) as executor:
         if machine.replica:
             hosts = {other for group in plan.group_worker_hosts().values() for other in group}
-            received = executor.submit(receive_hashes, config.get_coordinator(machine.replica), hosts)
+            received = executor.submit(receive_hashes, config.get_coordinator(machine.replica), path, hosts)
         if machine.worker_count:
             hashes = hash_own_files(plan, host, name, set(map(series.get_generated_hour, hours)))
-            list(executor.map(lambda url: send_hashes(url, host, hashes), config.get_replica_urls()))
+            list(executor.map(lambda url: send_hashes(url, path, host, hashes), config.get_replica_urls()))
         if machine.replica:
             write_manifests(plan, name, hours, received.result())
 

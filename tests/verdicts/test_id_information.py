@@ -38,11 +38,6 @@ def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluste
 CANCELLED_GAIN = pytest.mark.xfail(strict=True, reason="the older snapshots' effects cancel the candidate's gain")
 
 
-<<<<<<< HEAD
-@pytest.mark.xfail(
-    strict=True, reason="the measured loss of a small hour is noisy, and excuses a third of the optimism"
-)
-=======
 @pytest.mark.parametrize("window", [2, pytest.param(4, marks=CANCELLED_GAIN)])
 def test_renumbered_ids_are_fit_in_a_window(cluster, window):
     for hour in range(1, window - 1):
@@ -52,7 +47,6 @@ def test_renumbered_ids_are_fit_in_a_window(cluster, window):
 
 
 @pytest.mark.xfail(strict=True, reason="the noisy loss of a small hour excuses a third of the optimism")
->>>>>>> trunk
 def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     write_hour(cluster, 1, generate_columns(1, 3000))
     status, rows = run_retrain(cluster, 1), generate_columns(2)
