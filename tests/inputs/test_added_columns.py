@@ -67,3 +67,18 @@ def test_absent_columns_equal_columns_of_nulls(tmp_path):
     assert json.loads(run_command("evaluate", tmp_path / "model.json", hour, "--json").stdout)["row_count"] == 1800
     with pytest.raises(InputError, match="column 'price' is missing"):
         score_file(model, str(hour / "0.parquet"), tmp_path / "scores.parquet")
+
+
+@pytest.mark.parametrize("role_options", [(), ("--categorical", "c"), ("--ids", "c")])
+@pytest.mark.parametrize(("hours_with_column", "expected_hour_count"), [({2, 3}, 4), ({0, 1, 3}, 3)])
+def test_first_window_keeps_the_hours_that_precede_a_column(
+    tmp_path, role_options, hours_with_column, expected_hour_count
+):
+    for hour in range(4):
+        generator = np.random.default_rng(hour)
+        columns = {"a": generator.normal(size=3000), "c": generator.integers(12, size=3000)}
+        columns["label"] = generator.random(3000) < expit(columns["a"] + columns["c"] / 3 - 3)
+        table = pa.table(columns).drop_columns([] if hour in hours_with_column else ["c"])
+        write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(table), "_SUCCESS": b""})
+    model = train_model(tmp_path, tmp_path / "hour-3", "--window", 4, "--missing", "indicator", *role_options)
+    assert model.row_count == 3000 * expected_hour_count

@@ -117,3 +117,13 @@ def test_page_decoder_reads_nested_levels_and_finds_null_parents(tmp_path, monke
     write_file(None)
     monkeypatch.delattr(ChunkLoader, "_store_from_arrow")
     assert_allclose(load_shard(tmp_path).features[:, 0], values)
+
+
+@pytest.mark.parametrize("column", ["user.geo.country", '"user.geo.country"', 'user."geo".country'])
+def test_row_filter_takes_a_field(tmp_path, trained, column):
+    table, model, _ = trained
+    pq.write_table(table, tmp_path / "nested.parquet")
+    model.save(tmp_path / "model.json")
+    arguments = tmp_path / "model.json", tmp_path / "nested.parquet", "--where", f"{column} = 'de'", "--json"
+    expected_count = table.flatten().flatten()["user.geo.country"].to_pylist().count("de")
+    assert json.loads(run_command("evaluate", *arguments).stdout)["row_count"] == expected_count

@@ -229,7 +229,7 @@ class ChunkRoles:
         self.chunk = chunk
         parts = map(Segment.read_roles, chunk.segments)
         labels, weights, offsets, is_held_out, is_selected = map(np.concatenate, zip(*parts, strict=True))
-        unselected_rows = np.flatnonzero(~is_selected)
+        self._is_selected, unselected_rows = is_selected, np.flatnonzero(~is_selected)
         self._unselected_size = len(unselected_rows), float(weights[unselected_rows].sum())
         weights[unselected_rows] = 0
         self.arrays = RowRoles(labels, weights, offsets, is_held_out)
@@ -241,7 +241,7 @@ class ChunkRoles:
     def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray) -> ChunkSummary:
         """Add to `rows`, which have the features and `arrays`, and return their summary."""
         segments, blocks = self.chunk.segments, [part.block for part in rows.slices]
-        rows.set_unselected_row_count(self._unselected_size[0])
+        rows.set_selection(self._is_selected)
         for column in self._segment_columns:
             rows.add_segment_column(column)
         for block in self.id_blocks:

@@ -57,6 +57,7 @@ class RowSlice:
         self.corrections: np.ndarray | None = None
         """What the model in service adds to each row's margin at `RoundTask.current_point`."""
         self.weight_sum = float(block.weights.sum())
+        self.selected_row_count = block.row_count
         self._evaluations: dict[bytes, SliceSums] = {}
         self.segment_columns: list[SegmentColumn] = []
         self.segment_offsets: np.ndarray | None = None
@@ -148,10 +149,12 @@ class SplitRows:
         """Of the selected rows. In a summary, it is less than `selected_row_count`."""
         return min(sum(part.block.row_count for part in self.slices), self.selected_row_count)
 
-    def set_unselected_row_count(self, count: int) -> None:
-        """Call it once. Those rows have weight 0, and are not held out."""
-        self.selected_row_count -= count
-        self.training_row_count -= count
+    def set_selection(self, is_selected: np.ndarray) -> None:
+        """Call it once. The other rows have weight 0, and are not held out."""
+        for part, values in self._divide_values(is_selected):
+            part.selected_row_count = int(np.count_nonzero(values))
+        self.selected_row_count = sum(part.selected_row_count for part in self.slices)
+        self.training_row_count -= self.row_count - self.selected_row_count
 
     def add_segment_column(self, column: SegmentColumn) -> None:
         for part, codes in self._divide_values(column.codes):

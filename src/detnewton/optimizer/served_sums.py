@@ -91,7 +91,7 @@ def _sum_slice(
     histograms = np.concatenate([np.bincount(indices, row, SERVED_BINS.count) for row in (*class_weights, predicted)])
     weight_sum = part.weight_sum + float(block.held_out_weights.sum())
     log_loss, predicted_rate = (totals / weight_sum).tolist()
-    row_count = rows.row_count if is_sample else block.row_count
+    row_count = rows.selected_row_count if is_sample else part.selected_row_count
     return ServedSums(
         row_count, weight_sum, log_loss, predicted_rate, (histograms / weight_sum).astype(np.float32), is_sample
     )

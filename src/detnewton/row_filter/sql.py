@@ -143,9 +143,7 @@ def _get_column_name(node: Any) -> str:
     node = node.unnest()
     if not isinstance(node, exp.Column) or not isinstance(node.this, exp.Identifier):
         raise ValueError(f"expected a column name, got {node.sql()[:80]!r}")
-    if node.table:
-        raise ValueError(f"write the column name {node.sql()[:80]!r} in double quotes; nested fields are not supported")
-    return str(node.name)
+    return ".".join(part.name for part in node.parts)
 
 
 def _translate_literal(node: Any) -> LiteralValue:

@@ -6,6 +6,7 @@ The harm is the share of the log-loss that such columns removed in the accepted 
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -131,6 +132,22 @@ def build_id_profiles(sums: FieldSums, field_penalties: dict[str, float], click_
         is_category=np.zeros(len(field_names), bool),
         margin_cost=margin_cost,
     )
+
+
+def ignore_later_columns(profiles: dict[int, ColumnProfiles]) -> dict[int, ColumnProfiles]:
+    """`profiles` are by age. A column has no default value in the older snapshots that precede its first cell."""
+    result, is_later = dict(profiles), np.ones(1, bool)
+    for age in sorted(profiles.keys() - {0}, reverse=True):
+        is_later = is_later & _find_missing_columns(item := profiles[age])
+        result[age] = item._replace(modes=np.where(is_later, np.nan, item.modes))
+    return result
+
+
+def _find_missing_columns(profiles: ColumnProfiles) -> np.ndarray:
+    """Return whether each column is missing in every row."""
+    is_constant = profiles.mode_shares == 1
+    full_names = set(compress(profiles.names, profiles.minima == 1)) | set(profiles.mode_names.values())
+    return np.asarray(is_constant & [f"{name}=missing" in full_names for name in profiles.names])
 
 
 def _compute_margin_cost(click_rate: float) -> float:

@@ -39,6 +39,7 @@ from detnewton.verdicts.default_values import (
     build_profiles,
     check_default_values,
     get_accepted_means,
+    ignore_later_columns,
 )
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.id_information import accept_fields, check_fields, measure_fields
@@ -388,7 +389,7 @@ class _Judge:
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
     ) -> list[FailedCheck]:
         """Add the verdicts of the older snapshots, and return the failed check of the newest, if any."""
-        max_increase, checks = self._settings.gate_max_loss_increase, []
+        max_increase, checks, profiles = self._settings.gate_max_loss_increase, [], ignore_later_columns(profiles)
         check_profiles = partial(check_default_values, served_point=served_point, max_increase=max_increase)
         peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
         for age, item in profiles.items():
