@@ -81,7 +81,7 @@ class StorageWorld(World):
         return next((retrain.id for retrain in self.state.list_running()), None)
 
     def list_queued_ids(self):
-        return [retrain.id for retrain in list_queue(self.state)]
+        return [retrain.id for retrain in list_queue(self.state, self.config)]
 
     def list_partial_ids(self, delay_seconds=0.0):
         return [retrain.id for retrain in list_partial_retrains(self.state, CONFIG, self.now + delay_seconds)]

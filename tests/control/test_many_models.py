@@ -3,14 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
-from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.coordinator import ModelConfig, ScheduleSettings
 from detnewton.control import commands
 from detnewton.control.documents import encode_changes
 from detnewton.control.errors import ApiError
-from detnewton.control.planning import DueListing
+from detnewton.control.planning import DueListing, list_queue
 from detnewton.control.schedule import find_due_retrain
 from detnewton.control.transitions import apply_command
 from tests.control.world import CONFIG, World
+
+PRIORITIES = {"low": -1000, "middle": 2, "high": 5}
+PRIORITY_CONFIG = replace(CONFIG, models={name: ModelConfig(priority=value) for name, value in PRIORITIES.items()})
 
 
 def list_running_models(world):
@@ -18,7 +21,7 @@ def list_running_models(world):
 
 
 def test_hundred_models_that_are_due_at_once_all_publish():
-    world, names = World(max_running_count=8), ["default", *(f"model-{index}" for index in range(99))]
+    world, names = World(max_running_count=8), ["default", *(f"model-{index}" for index in range(100))]
     world.file_versions = {"1970-01-01T01": 0}
     for name in names:
         world.apply(commands.SetSchedule(name, ScheduleSettings(enabled=True, snapshot_pattern="%Y-%m-%dT%H")))
@@ -36,12 +39,34 @@ def test_hundred_models_that_are_due_at_once_all_publish():
 
 def test_any_model_with_a_higher_priority_preempts_the_lowest():
     world = World(max_running_count=2)
-    for name, priority in ("low", 0), ("middle", 2), ("high", 5):
-        world.send(commands.SubmitRetrain(replace(world.build_request("hour-1", name), priority=priority), ""))
+    world.config = PRIORITY_CONFIG
+    for name in ("low", "middle", "high"):
+        world.submit("hour-1", model=name)
 
     assert list_running_models(world) == ["high", "middle"]
     world.finish()
     assert list_running_models(world) == ["high", "low"]
+
+
+@pytest.mark.parametrize("snapshot", ["hour-1", "hour-without-a-marker"])
+def test_queue_follows_the_configured_priority_with_candidates_last(snapshot):
+    world = World()
+    world.config = PRIORITY_CONFIG
+    targets = [("high", True), ("middle", True), ("default", True), ("other", True), ("low", True), ("high", False)]
+    for model, publish in reversed(targets):
+        assert world.submit(snapshot, model=model, publish=publish)
+
+    assert [retrain.target for retrain in list_queue(world.state, world.config)] == targets
+
+
+def test_changed_configuration_reorders_the_stored_queue():
+    world = World()
+    for name in ("low", "middle", "high"):
+        world.submit("hour-1", model=name)
+    assert list_running_models(world) == ["low"]
+    world.config = PRIORITY_CONFIG
+    world.apply()
+    assert list_running_models(world) == ["high"]
 
 
 def test_delayed_writes_neither_revive_a_deleted_model_nor_delete_its_successor():

@@ -148,7 +148,7 @@ def test_oldest_waiting_retrain_fails_beyond_the_limit(world):
 def test_full_queue_refuses_more_but_accepts_a_newer_snapshot(world):
     for target in TARGETS:
         assert all(world.submit("hour-1", l2=float(index), **target) for index in range(MAX_QUEUED_COUNT))
-        assert not world.submit("hour-1", l2=0.5, **target) and "32 retrains of model" in world.refusal
+        assert not world.submit("hour-1", l2=0.5, **target) and "100 retrains of model" in world.refusal
     assert [world.submit("hour-2")] == [retrain.id for retrain in world.state.list_publishing("default")]
 
 
@@ -186,7 +186,8 @@ def test_documents_match_the_state_after_any_sequence(operations):
             world.finish(PUBLISHED if kind == "p" else FAILED)
         documents = {key: data for key, data in (documents | encode_changes(before, world.state)).items() if data}
         assert decoder.decode_state(documents) == world.state
-        priorities = [retrain.request.priority for retrain in list_queue(world.state)[1:] if retrain.is_runnable]
+        queue = list_queue(world.state, world.config)
+        priorities = [world.config.get_priority(*retrain.target) for retrain in queue[1:] if retrain.is_runnable]
         assert priorities == sorted(priorities, reverse=True)
 
 
@@ -223,7 +224,7 @@ def test_delayed_default_model_runs_after_each_other_retrain_and_starves_none(wo
     default, candidate, named = (world.submit("hour-1", **target) for target in TARGETS)
     turns = [(world.get_running_id(), measure_turn(world)) for _ in range(8)]
     assert turns[::2] == [(default, 15), (default, 15), (default, 135), (default, 135)]
-    assert turns[1::2] == [(candidate, 15), (named, 15)] * 2
+    assert turns[1::2] == [(named, 15), (candidate, 15)] * 2
 
 
 def test_wait_behind_a_delayed_candidate_does_not_grow(world):

@@ -18,7 +18,7 @@ from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.errors import ApiError, LowerCoverageError
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.planning import DueListing, Observations, apply_plan
-from detnewton.control.schedule import Discovery, find_due_retrain, get_priority
+from detnewton.control.schedule import Discovery, find_due_retrain
 from detnewton.control.state import ClusterState, FileSet, Origin, Sampling, TrainingRequest
 from detnewton.control.transitions import apply_command
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
@@ -95,7 +95,7 @@ class World:
 
     def build_request(self, name, model=DEFAULT_MODEL, publish=True, pattern=None, time=None, **settings):
         snapshot, pattern = resolve_snapshot(self.state.get_model(model), name, (), pattern, time)
-        fields = {"model": model, "publish": publish, "pattern": pattern, "priority": get_priority(model, publish)}
+        fields = {"model": model, "publish": publish, "pattern": pattern}
         return TrainingRequest(snapshot=snapshot, settings=TrainingSettings(**settings), **fields)
 
     def get_served_snapshot(self, model=DEFAULT_MODEL):

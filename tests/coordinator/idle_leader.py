@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from detnewton.control.commands import SubmitRetrain
 from detnewton.control.order import resolve_snapshot
-from detnewton.control.schedule import get_priority
 from detnewton.control.state import TrainingRequest
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
@@ -38,7 +37,7 @@ async def run_idle_leader(config):
 
 def build_request(state, name, model=DEFAULT_MODEL, publish=True, **settings):
     snapshot, pattern = resolve_snapshot(state.get_model(model), name)
-    fields = {"model": model, "publish": publish, "pattern": pattern, "priority": get_priority(model, publish)}
+    fields = {"model": model, "publish": publish, "pattern": pattern}
     return TrainingRequest(snapshot=snapshot, settings=TrainingSettings(**settings), **fields)
 
 

@@ -98,7 +98,7 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         return model_name != DEFAULT_MODEL and label != self.training.label
 
     def get_priority(self, model_name: str, publish: bool) -> int:
-        """Workers serve a higher one first. Candidates come last."""
+        """The queue and the workers serve a higher one first. Candidates come last."""
         if not publish:
             return -MAX_PRIORITY - 1
         return self.priority if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).priority

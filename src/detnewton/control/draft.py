@@ -11,6 +11,7 @@ from detnewton.control.state import ClusterState, Retrain, SnapshotRecord
 from detnewton.formats.settings import DEFAULT_MODEL
 
 MAX_MODEL_COUNT = 100
+"""Besides the model `default`."""
 MAX_SNAPSHOT_COUNT = 2100
 """For each model. It exceeds the number of snapshots that the largest window looks back."""
 
@@ -48,8 +49,9 @@ class StateDraft:
 
     def update_model(self, name: str, **changes: Any) -> None:
         models = self.state.models
-        if name not in models and len({DEFAULT_MODEL, name, *models}) > MAX_MODEL_COUNT:
-            raise ApiError(ErrorCode.CONFLICT, f"model {name!r} would exceed the limit of {MAX_MODEL_COUNT} models")
+        if name not in models and len({name, *models} - {DEFAULT_MODEL}) > MAX_MODEL_COUNT:
+            message = f"model {name!r} would exceed the limit of {MAX_MODEL_COUNT} models besides {DEFAULT_MODEL!r}"
+            raise ApiError(ErrorCode.CONFLICT, message)
         if (model := replace(self.state.get_model(name), **changes)) != models.get(name):
             self.update_cluster(models=models | {name: model})
 

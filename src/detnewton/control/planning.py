@@ -96,16 +96,15 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
     ]
 
 
-def list_queue(state: ClusterState) -> list[Retrain]:
-    """Return the unfinished retrains: the running ones, the runnable ones in their order, then the waiting ones."""
+def list_queue(state: ClusterState, config: DeploymentConfig) -> list[Retrain]:
+    """Return the unfinished retrains: the running, the runnable and then the waiting ones, each by priority."""
 
-    def get_rank(retrain: Retrain) -> tuple[bool, int, float]:
-        is_running = retrain.attempt.state is RetrainState.RUNNING
-        return not is_running, -retrain.request.priority, retrain.attempt.yielded_at or 0.0
+    def get_rank(retrain: Retrain) -> tuple[bool, bool, int, float]:
+        is_running, priority = retrain.attempt.state is RetrainState.RUNNING, config.get_priority(*retrain.target)
+        yielded_at = retrain.attempt.yielded_at if retrain.is_runnable else None
+        return not retrain.is_runnable, not is_running, -priority, yielded_at or 0.0
 
-    unfinished = state.list_unfinished()
-    waiting = [retrain for retrain in unfinished if not retrain.is_runnable]
-    return sorted((retrain for retrain in unfinished if retrain.is_runnable), key=get_rank) + waiting
+    return sorted(state.list_unfinished(), key=get_rank)
 
 
 def _plan_running_attempts(
@@ -113,7 +112,8 @@ def _plan_running_attempts(
 ) -> Iterator[Command]:
     """Yield one start, with the suspension that makes room for it. A target has one checkpoint, so it runs one."""
     running = state.list_running()
-    queued = [item for item in list_queue(state) if item.is_runnable and item.attempt.state is RetrainState.PENDING]
+    queue = list_queue(state, config)
+    queued = [item for item in queue if item.is_runnable and item.attempt.state is RetrainState.PENDING]
 
     def list_startable(replaced: Retrain | None) -> list[Retrain]:
         busy_targets = {retrain.target for retrain in running if retrain is not replaced}
@@ -122,7 +122,7 @@ def _plan_running_attempts(
     if len(running) < observations.max_running_count and (startable := list_startable(None)):
         yield commands.StartAttempt(startable[0].id, startable[0].attempt.number)
         return
-    for retrain in sorted(running, key=lambda item: item.request.priority):
+    for retrain in sorted(running, key=lambda item: config.get_priority(*item.target)):
         activity = observations.activities.get(retrain.id, Activity())
         if successor := _find_successor(retrain, list_startable(retrain), activity, config):
             reason = activity.delay or f"preempted by retrain {successor.id}"
@@ -137,11 +137,12 @@ def _find_successor(
     """Return the retrain to which `running` must yield now. See journal/delayed-and-partial-retrains.md."""
     if not queued:
         return None
-    if (first := queued[0]).request.priority > running.request.priority:
+    first, priority = queued[0], config.get_priority(*running.target)
+    if config.get_priority(*first.target) > priority:
         # The data of one that has yielded may have returned. Counting from a saved round guarantees progress.
         has_had_turn = max(activity.delay_seconds, activity.training_seconds) >= YIELD_SECONDS
         return first if first.attempt.yielded_at is None or has_had_turn else None
     successor, limit_seconds = min(queued, key=lambda retrain: retrain.attempt.yielded_at or 0.0), YIELD_SECONDS
-    if running.request.priority > 0 and successor.attempt.yielded_at is not None:
+    if priority > 0 and successor.attempt.yielded_at is not None:
         limit_seconds += config.timing.straggler_timeout_seconds  # Its timeouts get to expire without interruption.
     return successor if activity.delay_seconds >= limit_seconds else None

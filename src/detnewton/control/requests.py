@@ -22,7 +22,7 @@ from detnewton.control.state import (
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState
 
-MAX_QUEUED_COUNT = 32
+MAX_QUEUED_COUNT = 100
 """For each target, so that neither a sweep nor another model can use up a model's limit."""
 MAX_WAITING_COUNT = 8
 _RECORDED_MANIFEST_COUNT = 100

@@ -47,10 +47,6 @@ class DueRetrain(NamedTuple):
     """See `FireSchedule`."""
 
 
-def get_priority(model_name: str, publish: bool) -> int:
-    return int(publish and model_name == DEFAULT_MODEL)
-
-
 def get_settings(state: ClusterState, config: DeploymentConfig, model_name: str) -> ScheduleSettings:
     return state.get_model(model_name).schedule.override or config.get_schedule(model_name)
 
@@ -120,7 +116,6 @@ def find_due_retrain(
         settings=config.get_training(model_name),
         model=model_name,
         pattern=pattern,
-        priority=get_priority(model_name, publish=True),
         markers=(settings.marker,),
     )
     return DueRetrain(request, None if is_overdue else due_time)

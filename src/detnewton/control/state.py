@@ -50,7 +50,6 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """False trains a candidate."""
     pattern: str = ""
     """Of the names in the snapshot's series."""
-    priority: int = 0
     manifest: list[ManifestEntry] = []
     initial_model: Model | None = None
     baseline_version: int | None = None

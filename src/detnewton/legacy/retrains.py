@@ -6,7 +6,6 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.control.schedule import get_priority
 from detnewton.control.state import Attempt, FileSet, Interruption, Origin, Retrain, TrainingRequest
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import TrainingSettings
@@ -38,7 +37,6 @@ def convert_retrain(
         model=record.model,
         publish=record.publish,
         pattern=pattern,
-        priority=get_priority(record.model, record.publish),
         manifest=[] if stored_input.is_manifest_current else stored_input.spec.manifest,
         initial_model=stored_input.initial_model,
         markers=(stored_input.marker, *stored_input.schedule_markers),

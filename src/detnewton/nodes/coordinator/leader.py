@@ -166,8 +166,10 @@ class Leader:
         if self.term is None or self.expected_workers is None:
             return None
         reports = {key: runner.get_progress() for key, runner in self._runners.items()}
-        queue = (retrain for retrain in list_queue(self.term.state) if retrain.attempt.state is RetrainState.RUNNING)
-        running: dict[str, Progress | None] = {retrain.id: None for retrain in queue}
+        queue = list_queue(self.term.state, self._config)
+        running: dict[str, Progress | None] = {
+            item.id: None for item in queue if item.attempt.state is RetrainState.RUNNING
+        }
         running |= {key: reports[key] for key, runner in self._runners.items() if not runner.is_renewing}
         progress = next(filter(None, [*running.values(), *reports.values()]), None)
         return LiveState(
@@ -216,7 +218,8 @@ class Leader:
                 self._raise_when_unhealthy(),
                 self._consensus.separate_leaders(term.lock_writes),
                 term.run_for_each(
-                    lambda: [item.target for item in list_queue(term.state)], partial(self._run_target, term)
+                    lambda: [item.target for item in list_queue(term.state, self._config)],
+                    partial(self._run_target, term),
                 ),
                 self._watch_partial_retrains(term),
                 self._send_preloads(term),

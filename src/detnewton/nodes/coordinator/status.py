@@ -213,8 +213,8 @@ async def _read_stored_view(replica: Replica) -> StoredView:
                 view.unpublished[name] = last, describe_resubmission(config, model, last)
         if latest := view.latest[DEFAULT_MODEL]:
             view.latest_retrain = control.retrains.get(latest.retrain_id)
-        queue = list_queue(control)
-        view.current = queue[0] if queue and queue[0].is_runnable else next(reversed(queue), None)
+        queue = list_queue(control, config)
+        view.current = queue[0] if queue and queue[0].is_runnable else next(reversed(control.list_unfinished()), None)
         view.yielded = next((retrain for retrain in queue[1:] if retrain.attempt.yielded_at), None)
         view.oldest = list({retrain.request.model: retrain for retrain in reversed(control.list_unfinished())}.values())
         for name, entry in view.published.items():
@@ -230,7 +230,7 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
     leader_name = last_seen_leader.name if last_seen_leader and control is not None else None
     healths = view.peers | {replica.identity.name: view.health}
     urls = {**replica.consensus.peer_urls, replica.identity.name: replica.identity.url}
-    unfinished_ids = [retrain.id for retrain in list_queue(control)] if control else []
+    unfinished_ids = [retrain.id for retrain in list_queue(control, replica.config)] if control else []
     describe = partial(describe_retrain, replica, control or ClusterState(), live=view.live)
     status = ClusterStatus(
         replica=replica.identity.name,

@@ -21,7 +21,7 @@ from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetra
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
 from detnewton.control.order import find_last_occurrence, resolve_snapshot
-from detnewton.control.schedule import get_priority, list_schedules
+from detnewton.control.schedule import list_schedules
 from detnewton.control.state import TrainingRequest
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER, validate_name
@@ -67,7 +67,6 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         model=body.model,
         publish=body.publish,
         pattern=pattern,
-        priority=get_priority(body.model, body.publish),
         manifest=sorted(body.manifest or [], key=lambda entry: entry.shard),
         initial_model=body.initial_model,
         baseline_version=await _resolve_baseline_version(body, term),
