@@ -227,13 +227,13 @@ def test_delayed_default_model_runs_after_each_other_retrain_and_starves_none(wo
     assert turns[1::2] == [(named, 15), (candidate, 15)] * 2
 
 
-def test_wait_behind_a_delayed_candidate_does_not_grow(world):
+def test_named_model_does_not_wait_behind_a_delayed_candidate(world):
     for l2 in (1.0, 2.0):
         world.submit("hour-1", l2=l2, publish=False)
     assert (measure_turn(world), measure_turn(world)) == (15, 15)
     for hour in range(5):
         named_id = world.submit(f"hour-{hour}", model="other")
-        assert (measure_turn(world), world.get_running_id()) == (15, named_id)
+        assert world.get_running_id() == named_id
         world.finish()
 
 

@@ -99,7 +99,7 @@ class RetrainRunner:
                     if self._error is not None:
                         raise self._error
                     if observations := self._observe_change():
-                        await term.execute_plan(observations)
+                        await term.execute_plan(observations, self.retrain.target)
                         continue
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
@@ -278,7 +278,7 @@ class RetrainRunner:
         is_confirmed, draft, seconds = self.is_renewing, None, 0.0
         needs_check = decision.has_new_rows
         while True:
-            async with self._term.lock_writes():
+            async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
                 if not self._is_current():
                     return False

@@ -81,7 +81,7 @@ class ScheduleRunner:
             if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
                 listing = await observe_listing(term, due.request)
                 listed = DueListing(due.request.compute_id(), listing, self._discovery, started_at=now)
-                await term.execute_plan(Observations(due_listings={name: listed}))
+                await term.execute_plan(Observations(due_listings={name: listed}), (name, True))
                 if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
                     logger.info("scheduled retrain submitted", extra=fields)

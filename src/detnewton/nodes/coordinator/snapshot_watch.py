@@ -30,7 +30,9 @@ async def watch_snapshots(term: LeaderTerm) -> None:
     async def poll_snapshot(key: tuple[str, int]) -> None:
         await asyncio.sleep(SNAPSHOT_POLL_SECONDS)
         while (retrain := term.state.find_attempt(*key)) and not retrain.is_runnable:
-            await term.execute_plan(Observations(listings={key: await observe_listing(term, retrain.request)}))
+            await term.execute_plan(
+                Observations(listings={key: await observe_listing(term, retrain.request)}), retrain.target
+            )
             await asyncio.sleep(SNAPSHOT_POLL_SECONDS)
 
     await term.run_for_each(list_waiting_attempts, poll_snapshot)

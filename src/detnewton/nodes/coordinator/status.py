@@ -214,7 +214,9 @@ async def _read_stored_view(replica: Replica) -> StoredView:
         if latest := view.latest[DEFAULT_MODEL]:
             view.latest_retrain = control.retrains.get(latest.retrain_id)
         queue = list_queue(control, config)
-        view.current = queue[0] if queue and queue[0].is_runnable else next(reversed(control.list_unfinished()), None)
+        view.current = queue[0] if queue else None
+        if view.current and not view.current.is_runnable:  # All wait for a snapshot, and a target's newest counts.
+            view.current = max(reversed(queue), key=lambda retrain: config.get_priority(*retrain.target))
         view.yielded = next((retrain for retrain in queue[1:] if retrain.attempt.yielded_at), None)
         view.oldest = list({retrain.request.model: retrain for retrain in reversed(control.list_unfinished())}.values())
         for name, entry in view.published.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
@@ -9,6 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from detnewton.concurrency.locks import PriorityLock
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.deployment import DeploymentConfig
@@ -79,7 +81,7 @@ class LeaderTerm:
         """Those whose schedule has found no snapshot in its latest search of the root, or has not finished it."""
         self._fence = leadership.fence
         self._metrics = metrics
-        self._lock = asyncio.Lock()
+        self._lock = PriorityLock()
         self._ended = asyncio.Event()
         self._end_reason = ""
 
@@ -101,9 +103,12 @@ class LeaderTerm:
         return current is not None and current.attempt.state is RetrainState.RUNNING
 
     @asynccontextmanager
-    async def lock_writes(self) -> AsyncIterator[None]:
-        """Serialize writes, including the choice of the next version number."""
-        async with self._lock:
+    async def lock_writes(self, target: tuple[str, bool] | None = None) -> AsyncIterator[None]:
+        """Serialize writes, including the choice of the next version number.
+
+        A write for `target` waits with that target's priority, and any other write with the highest.
+        """
+        async with self._lock.acquire_lock(self.config.get_priority(*target) if target else math.inf):
             if self._ended.is_set():
                 raise TermEndedError(self._end_reason)
             yield
@@ -133,8 +138,10 @@ class LeaderTerm:
             await self.save_command(command)
             return self.state
 
-    async def execute_plan(self, observations: Observations = _NO_OBSERVATIONS) -> None:
-        async with self.lock_writes():
+    async def execute_plan(
+        self, observations: Observations = _NO_OBSERVATIONS, target: tuple[str, bool] | None = None
+    ) -> None:
+        async with self.lock_writes(target):
             if (state := apply_plan(self.state, observations, self.config, time.time())) is not self.state:
                 await self._save_state(state)
 
