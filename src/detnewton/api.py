@@ -165,7 +165,7 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     model: str = DEFAULT_MODEL
     publish: bool = True
     replaced_by: int | None = None
-    """Set if `state` is `published` but the model is no longer in service: the version that is."""
+    """Set if `state` is `published` but the model is no longer in service: the version that is, or 0 if none is."""
     follow_up_id: str | None = None
     """Equal to `id` if this attempt repeats one that left data out."""
     slowest_worker: SlowestWorker | None = None
@@ -249,6 +249,8 @@ class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     next_due_at: float | None
     """Unix times. `next_due_at` is in the past while a due retrain waits for its snapshot, and None when disabled."""
     preloaded_snapshot: str | None
+    is_paused: bool = False
+    """By `/v1/schedule/pause`. `settings.enabled` is then false."""
 
 
 class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -260,6 +262,15 @@ class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
     published: VersionOverview | None = None
     is_stale: bool = False
     """The model in service was trained longer ago than the schedule's interval plus the deadline."""
+    priority: int = 0
+    retrain_id: str | None = None
+    retrain_state: RetrainState | None = None
+    """Both are of the model's first unfinished retrain, or else of the one that finished last. No candidate counts."""
+
+
+class ModelList(msgspec.Struct, frozen=True):
+    models: list[ModelStatus]
+    """By name."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -379,6 +390,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     queued_retrain_ids: list[str]
     schedule: ScheduleStatus | None
     models: list[ModelStatus] = []
+    running_retrain_ids: list[str] = []
+    """By priority. `queued_retrain_ids` includes those other than `retrain`."""
     disconnected_workers: list[WorkerStatus] = []
     """Expected, because they were once connected, and have been neither replaced nor forgotten."""
     suspended_sites: list[str] = []

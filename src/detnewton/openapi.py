@@ -47,7 +47,7 @@ def _list_error_codes(route: Route) -> list[ErrorCode]:
     if route.access == Access.PUBLIC:
         return []
     conditions = {
-        ErrorCode.NOT_FOUND: "{" in route.path or route.path.startswith("/v1/models/"),
+        ErrorCode.NOT_FOUND: "{" in route.path or route.path.startswith(("/v1/models/", "/v1/schedule/")),
         ErrorCode.CONFLICT: route.access == Access.OPERATOR,
         ErrorCode.TOO_LARGE: route.request_type is not None,
     }

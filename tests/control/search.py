@@ -101,6 +101,20 @@ SCENARIOS = {
         ],
         4,
     ),
+    "pauses": Scenario(
+        [*FIRST_HOUR, call("set_schedule", True), call("run_schedule")],
+        [
+            *(
+                call("set_pause", is_paused, has_revision=has_revision)
+                for is_paused in (True, False)
+                for has_revision in (True, False)
+            ),
+            call("set_pause", False, is_delayed=True),
+            *(call("run_schedule", advances) for advances in (True, False)),
+            FINISH,
+        ],
+        4,
+    ),
     "restores": Scenario(
         [*TWO_HOURS, call("take_backup")],
         [

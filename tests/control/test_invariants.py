@@ -58,6 +58,9 @@ DEFECTS = {
     "a pause ends no retrain": (
         planning.plan_commands, ", paused_names)", ", ())", "schedules", "schedule",
     ),
+    "a delayed resumption ends a later pause": (
+        schedule.set_schedule_pause, "schedule.pause_revision or revision is not None", "False", "pauses", "schedule",
+    ),
     "a queued retrain is not started": (
         planning._plan_running_attempts, "if item.is_r", "if not item.result and item.is_r", "reverts", "progress",
     ),

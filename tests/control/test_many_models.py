@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import ModelConfig, ScheduleSettings
-from detnewton.control import commands
+from detnewton.control import commands, lifecycle
 from detnewton.control.documents import encode_changes
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import DueListing, list_queue
@@ -79,6 +79,22 @@ def test_delayed_writes_neither_revive_a_deleted_model_nor_delete_its_successor(
     assert world.submit("hour-1", model="mistake")
     assert not world.deliver(1)
     assert list_running_models(world) == ["mistake"]
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_deletion_refuses_every_earlier_write_of_its_model(is_expired, monkeypatch):
+    monkeypatch.setattr(lifecycle, "RECORDED_DELETION_COUNT", 1 if is_expired else 2)
+    world = World()
+    assert world.submit("hour-1", model="mistake") and world.finish() and world.submit("hour-2", model="mistake")
+    world.cancel(is_delayed=True)
+    world.republish(0, is_delayed=True)
+    world.send(commands.SetSchedule("mistake", ScheduleSettings(enabled=True)), is_delayed=True)
+    write_count = len(world.network)
+    assert world.send(commands.DeleteModel("mistake"))
+    assert world.submit("hour-1", model="second") and world.send(commands.DeleteModel("second"))
+
+    assert ("mistake" not in world.state.deletion_revisions) == is_expired
+    assert not any(map(world.deliver, range(write_count))) and not world.state.models
 
 
 def test_label_of_a_deleted_model_stays_reserved():

@@ -80,6 +80,7 @@ class World:
         self.attempt_steps = {}
         self.cancellation_steps = {}
         self.decision_step, self.withdrawn_hour, self.restore_step, self.pause_step = 0, 0, 0, None
+        self.command_pause_step = None
         self.fired_count = 0
         self.backup = None
         self.refusal = None
@@ -119,7 +120,8 @@ class World:
         for retrain in self.state.list_unfinished():
             if step := self.cancellation_steps.get(retrain.id):
                 require_invariant("cancellation", any(item.sent_at > step for item in self.list_requests(retrain.id)))
-            require_invariant("schedule", self.pause_step is None or retrain.attempt.origin is not Origin.SCHEDULE)
+            is_enabled = self.pause_step is None and self.command_pause_step is None
+            require_invariant("schedule", is_enabled or retrain.attempt.origin is not Origin.SCHEDULE)
 
     def list_requests(self, retrain_id):
         writes = (write for write, _ in self.accepted if isinstance(write.command, commands.SubmitRetrain))
@@ -167,10 +169,16 @@ class World:
                 )
                 self.cancellation_steps = self.cancellation_steps | {retrain.id: self.step}
             case commands.SetSchedule(settings=settings):
-                require_invariant("schedule", not settings.enabled or sent_at > (self.pause_step or 0))
-                self.pause_step = None if settings.enabled else self.pause_step or self.step
-                if not settings.enabled and any(r.attempt.origin is Origin.SCHEDULE for r in before.list_unfinished()):
-                    self.fired_count -= 1  # The due time of a retrain that a pause ends fires again.
+                self.pause_step = self._record_pause(not settings.enabled, self.pause_step, sent_at, before)
+            case commands.SetSchedulePause(is_paused=is_paused):  # `SetSchedule` does not end this pause.
+                self.command_pause_step = self._record_pause(is_paused, self.command_pause_step, sent_at, before)
+
+    def _record_pause(self, is_paused, pause_step, sent_at, before):
+        """Return the step since which the schedule is paused, or None."""
+        require_invariant("schedule", is_paused or sent_at > (pause_step or 0))
+        if is_paused and any(r.attempt.origin is Origin.SCHEDULE for r in before.list_unfinished()):
+            self.fired_count -= 1  # The due time of a retrain that a pause ends fires again.
+        return (pause_step or self.step) if is_paused else None
 
     def _raise_watermark(self, step):
         self.decision_step = max(self.decision_step, step)
@@ -201,6 +209,9 @@ class World:
     def set_schedule(self, enabled, pattern=None, **options):
         settings = ScheduleSettings(enabled=enabled, interval_seconds=INTERVAL_SECONDS, snapshot_pattern=pattern)
         return self.send(commands.SetSchedule(DEFAULT_MODEL, settings), **options)
+
+    def set_pause(self, is_paused, **options):
+        return self.send(commands.SetSchedulePause(DEFAULT_MODEL, is_paused), **options)
 
     def write_files(self, name):
         """Complete or rewrite the snapshot, and let the leader list it for each unfinished retrain."""

@@ -11,7 +11,7 @@ from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from tests.control.world import World
 from tests.support.deployment import run_deployment
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.known_issues import check_expectation
 from tests.support.shards import build_columns, write_columns
 
 
@@ -23,7 +23,6 @@ def client(tmp_path):
         yield client
 
 
-@expect_known_issue("the last retrain of a deleted model is reported as in service")
 def test_retrain_of_a_deleted_model_is_not_in_service(client):
     retrain_id = client.submit_retrain("hour-1", model="other")
     assert client.wait_for_retrain(retrain_id).state == "published"
@@ -39,7 +38,6 @@ def test_delayed_revert_does_not_undo_a_deletion():
     check_expectation(not world.republish(0, has_revision=False), world.state.models)
 
 
-@expect_known_issue("a deletion refuses the concurrent writes of every other model")
 def test_deletion_does_not_refuse_a_request_of_another_model():
     world = World()
     assert world.submit("hour-1", model="other") and world.finish()

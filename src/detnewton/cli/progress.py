@@ -60,9 +60,10 @@ def _format_round(overview: RoundOverview, submitted_at: float) -> str:
 
 
 def describe_replacement(status: RetrainStatus) -> str:
+    successor = f"version {status.replaced_by} is" if status.replaced_by else f"model {status.model!r} has none"
     return (
-        f"the model of retrain {status.id}, version {status.version}, is no longer in service: version "
-        f"{status.replaced_by} is; `detnewton model revert {status.version}` returns to it"
+        f"the model of retrain {status.id}, version {status.version}, is no longer in service: "
+        f"{successor}; `detnewton model revert {status.version}` returns to it"
     )
 
 

@@ -138,6 +138,10 @@ class Client:
         """Let every snapshot that is newer than the one in service publish again, and return the model in service."""
         return self._pool.write("POST", "/v1/models/reset-watermark", query=self._model_field).decode(Model)
 
+    def list_models(self) -> list[api.ModelStatus]:
+        """Return every model that is configured or has been used, by name."""
+        return self._pool.read("/v1/status/models").decode(api.ModelList).models
+
     def delete_model(self, name: str) -> None:
         """Take the model `name` out of service, and forget its retrains and schedule. Its versions stay readable."""
         self._pool.write("DELETE", "/v1/models", query={"model": name})
@@ -198,12 +202,19 @@ class Client:
         return self._pool.read("/v1/schedule", self._model_field).decode(api.ScheduleStatus)
 
     def set_schedule(self, **settings: object) -> api.ScheduleStatus:
-        """Replace the configured schedule. `settings` are keys of `[schedule]`; `enabled=False` pauses it."""
+        """Replace the configured schedule. `settings` are keys of `[schedule]`; omitted ones take their defaults."""
         return self._pool.write("PUT", "/v1/schedule", settings, self._model_field).decode(api.ScheduleStatus)
 
     def reset_schedule(self) -> api.ScheduleStatus:
         """Return to the configured schedule."""
         return self._pool.write("DELETE", "/v1/schedule", query=self._model_field).decode(api.ScheduleStatus)
+
+    def pause_schedule(self) -> api.ScheduleStatus:
+        """Cancel the schedule's unfinished retrains, and submit none until `resume_schedule`. Requests still run."""
+        return self._pool.write("POST", "/v1/schedule/pause", query=self._model_field).decode(api.ScheduleStatus)
+
+    def resume_schedule(self) -> api.ScheduleStatus:
+        return self._pool.write("POST", "/v1/schedule/resume", query=self._model_field).decode(api.ScheduleStatus)
 
     def preload_snapshot(self, snapshot: str) -> api.ScheduleStatus:
         """Have the workers load `snapshot` before its retrain, and return the schedule of the model `default`."""

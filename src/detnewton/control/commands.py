@@ -21,6 +21,17 @@ class ClientCommand(msgspec.Struct, frozen=True, kw_only=True):
     revision: int | None = None
     """The newest revision that the client knew of."""
 
+    def get_model_name(self) -> str | None:
+        """Return the model that it changes, or None if it changes the cluster."""
+        return None
+
+
+class ModelCommand(ClientCommand, frozen=True):
+    model: str
+
+    def get_model_name(self) -> str:
+        return self.model
+
 
 class AttemptCommand(msgspec.Struct, frozen=True):
     """It has no effect unless the attempt is its retrain's current one, and unfinished."""
@@ -34,6 +45,9 @@ class SubmitRetrain(ClientCommand, frozen=True):
     listing: Listing
     allows_older: bool = False
     allows_label_change: bool = False
+
+    def get_model_name(self) -> str:
+        return self.request.model
 
 
 class FireSchedule(msgspec.Struct, frozen=True):
@@ -50,6 +64,9 @@ class StartFollowUp(msgspec.Struct, frozen=True):
 class CancelRetrain(ClientCommand, frozen=True):
     retrain: Retrain
     """Only its id counts, unless it has expired."""
+
+    def get_model_name(self) -> str:
+        return self.retrain.request.model
 
 
 class RecordListing(AttemptCommand, frozen=True):
@@ -132,25 +149,34 @@ class PublishVersion(ClientCommand, frozen=True):
     version: int
     """The new one."""
 
+    def get_model_name(self) -> str:
+        return self.source.model
+
 
 class ConfirmVersion(ClientCommand, frozen=True):
     """A client repeats a `PublishVersion` that has been applied."""
 
     source: TrainedVersion
 
-
-class ResetWatermark(ClientCommand, frozen=True):
-    model: str
-
-
-class DeleteModel(ClientCommand, frozen=True):
-    model: str
+    def get_model_name(self) -> str:
+        return self.source.model
 
 
-class SetSchedule(ClientCommand, frozen=True):
-    model: str
+class ResetWatermark(ModelCommand, frozen=True):
+    pass
+
+
+class DeleteModel(ModelCommand, frozen=True):
+    pass
+
+
+class SetSchedule(ModelCommand, frozen=True):
     settings: ScheduleSettings | None
     """None returns to the configured ones."""
+
+
+class SetSchedulePause(ModelCommand, frozen=True):
+    is_paused: bool
 
 
 class EndScheduledRetrains(msgspec.Struct, frozen=True):

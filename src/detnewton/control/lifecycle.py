@@ -1,4 +1,7 @@
-"""Deleting a model, and continuing after a restore. Both discard history, so no earlier write is accepted later."""
+"""Deleting a model, and continuing after a restore.
+
+Both discard history, so they refuse the writes that precede them.
+"""
 
 from msgspec.structs import replace
 
@@ -10,6 +13,7 @@ from detnewton.control.publication import choose_version
 
 REVISIONS_PER_SECOND = 1000
 """It exceeds the rate of commits, so the revisions after a restore are above those that the backup has missed."""
+RECORDED_DELETION_COUNT = 1000
 
 
 def delete_model(draft: StateDraft, command: DeleteModel) -> None:
@@ -21,10 +25,16 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
         raise ApiError(ErrorCode.CONFLICT, message)
     retrains = {key: retrain for key, retrain in state.retrains.items() if retrain.request.model != command.model}
     revisions = [retrain.request_revision for key, retrain in state.retrains.items() if key not in retrains]
-    change_revision = max(model.service_revision, model.schedule.override_revision, *revisions)
+    change_revision = max(
+        model.service_revision, model.schedule.override_revision, model.schedule.pause_revision, *revisions
+    )
     draft.require_revision(command.revision, change_revision, f"model {command.model!r} has been changed")
     models = {name: other for name, other in state.models.items() if name != command.model}
-    draft.update_cluster(models=models, retrains=retrains, minimum_revision=draft.advance_revision())
+    deletions = state.deletion_revisions | {command.model: draft.advance_revision()}
+    if len(deletions) > RECORDED_DELETION_COUNT:
+        expired_revision = deletions.pop(min(deletions, key=deletions.__getitem__))
+        draft.update_cluster(minimum_revision=max(state.minimum_revision, expired_revision))
+    draft.update_cluster(models=models, retrains=retrains, deletion_revisions=deletions)
     if model.label:
         draft.update_cluster(deleted_labels=state.deleted_labels | {command.model: model.label})
 

@@ -3,11 +3,20 @@
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from detnewton.api import ErrorCode
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import admission
-from detnewton.control.commands import EndScheduledRetrains, FireSchedule, Listing, PreloadSnapshot, SetSchedule
+from detnewton.control.commands import (
+    EndScheduledRetrains,
+    FireSchedule,
+    Listing,
+    PreloadSnapshot,
+    SetSchedule,
+    SetSchedulePause,
+)
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import parse_snapshot
@@ -48,7 +57,10 @@ class DueRetrain(NamedTuple):
 
 
 def get_settings(state: ClusterState, config: DeploymentConfig, model_name: str) -> ScheduleSettings:
-    return state.get_model(model_name).schedule.override or config.get_schedule(model_name)
+    """Return the settings in effect. Those of a paused schedule are not `enabled`."""
+    schedule = state.get_model(model_name).schedule
+    settings = schedule.override or config.get_schedule(model_name)
+    return replace(settings, enabled=False) if schedule.is_paused else settings
 
 
 def list_schedules(config: DeploymentConfig, model: ModelRecord, model_name: str) -> list[ScheduleSettings]:
@@ -205,6 +217,10 @@ def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
     name, settings, revision = command.model, command.settings, command.revision
     schedule, digest = draft.state.get_model(name).schedule, compute_digest(encode_value(settings))[:16]
     effective = settings or draft.config.get_schedule(name)
+    try:
+        draft.config.snapshots.validate_schedule(effective)
+    except ValueError as error:
+        raise ApiError(ErrorCode.INVALID_REQUEST, str(error)) from error
     ends_pause = effective.enabled and schedule.override is not None and not schedule.override.enabled
     if settings != schedule.override and (revision is not None or ends_pause or digest in schedule.override_digests):
         draft.require_revision(revision, schedule.override_revision, "the schedule has been changed")
@@ -215,6 +231,31 @@ def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
     draft.update_schedule(name, override=settings, override_revision=draft.advance_revision(), override_digests=digests)
     if settings is None or not is_plain_pause(settings):
         draft.update_schedule(name, stated_interval_seconds=settings.interval_seconds if settings else None)
+
+
+def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
+    name, revision = command.model, command.revision
+    if name not in (DEFAULT_MODEL, *draft.config.models, *draft.state.models):
+        raise ApiError(ErrorCode.NOT_FOUND, f"model {name!r} does not exist")
+    schedule = draft.state.get_model(name).schedule
+    if not command.is_paused and schedule.override and not schedule.override.enabled:
+        _enable_override(draft, command, schedule.override)
+    if not (
+        schedule.is_paused or any(s.enabled for s in list_schedules(draft.config, draft.state.get_model(name), name))
+    ):
+        raise ApiError(ErrorCode.CONFLICT, f"model {name!r} has no enabled schedule; it retrains only on request")
+    if command.is_paused == schedule.is_paused:
+        if not draft.is_informed(revision, schedule.pause_revision):
+            return
+    elif schedule.pause_revision or revision is not None:
+        draft.require_revision(revision, schedule.pause_revision, "the schedule has been paused or resumed")
+    draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
+
+
+def _enable_override(draft: StateDraft, command: SetSchedulePause, override: ScheduleSettings) -> None:
+    """End a pause by `SetSchedule`. If that has stated no other setting, the configured ones apply again."""
+    settings = None if override == ScheduleSettings() else replace(override, enabled=True)
+    set_schedule(draft, SetSchedule(command.model, settings, revision=command.revision))
 
 
 def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> None:

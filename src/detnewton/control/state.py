@@ -223,6 +223,10 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """Of the most recent distinct values of `override`."""
     stated_interval_seconds: float | None = None
     """Of the last `override` that was not a plain pause, unless the configured settings have applied since."""
+    is_paused: bool = False
+    """It suspends whichever settings apply, until an operator resumes the schedule."""
+    pause_revision: int = 0
+    """At which it was last paused or resumed."""
     fired_due_times: tuple[float, ...] = ()
     """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
     last_snapshot: str | None = None
@@ -272,7 +276,9 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     revision: int = 0
     """Increases with each change that a delayed write could undo."""
     minimum_revision: int = 0
-    """That of the last restore or deletion of a model, which have discarded the evidence against older writes."""
+    """That of the last restore, which has discarded the evidence against older writes, or of an expired deletion."""
+    deletion_revisions: dict[str, int] = {}
+    """By recently deleted model: the `minimum_revision` of its writes."""
     preloaded_snapshot: str | None = None
     preload_revision: int = 0
     suspended_sites: tuple[str, ...] = ()

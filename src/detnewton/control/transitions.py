@@ -37,6 +37,7 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
     commands.ResetWatermark: publication.reset_watermark,
     commands.FireSchedule: schedule.fire_schedule,
     commands.SetSchedule: schedule.set_schedule,
+    commands.SetSchedulePause: schedule.set_schedule_pause,
     commands.EndScheduledRetrains: schedule.end_scheduled_retrains,
     commands.PreloadSnapshot: schedule.preload_snapshot,
     commands.UpdateWorkers: workers.update_workers,
@@ -48,9 +49,13 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
 }
 
 
-def check_minimum_revision(draft: StateDraft, revision: int | None) -> None:
-    if revision is not None and revision < (minimum := draft.state.minimum_revision):
+def check_minimum_revision(draft: StateDraft, revision: int | None, model_name: str | None = None) -> None:
+    if revision is None:
+        return
+    if revision < (minimum := draft.state.minimum_revision):
         draft.require_revision(revision, minimum, "the cluster has been restored, or a model deleted")
+    if revision < (minimum := draft.state.deletion_revisions.get(model_name or "", 0)):
+        draft.require_revision(revision, minimum, f"model {model_name!r} has been deleted")
 
 
 def apply_command(state: ClusterState, command: Command, config: DeploymentConfig, now: float) -> ClusterState:
@@ -58,7 +63,8 @@ def apply_command(state: ClusterState, command: Command, config: DeploymentConfi
     if isinstance(command, AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
         return state
     draft = StateDraft(state, config, now)
-    check_minimum_revision(draft, command.revision if isinstance(command, ClientCommand) else None)
+    if isinstance(command, ClientCommand):
+        check_minimum_revision(draft, command.revision, command.get_model_name())
     _TRANSITIONS[type(command)](draft, command)
     expire_retrains(draft)
     return draft.state

@@ -4,13 +4,17 @@ import argparse
 from pathlib import Path
 
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
+from detnewton.cli.model_table import describe_schedule, format_model_table
 from detnewton.cli.options import add_action, add_json_option, parse_positive_integer
 from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
 from detnewton.cli.progress import describe_model, describe_replacement
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.export.formats import ExportFormat, export_model
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
+
+DEFAULT_VERSION_COUNT = 20
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
@@ -20,8 +24,9 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     _add_version_argument(get)
     get.add_argument("--output", type=Path, metavar="FILE", help="replace this file instead")
 
-    listing = add_action(actions, "list", "List versions, newest first", list_versions)
-    listing.add_argument("--limit", type=parse_positive_integer, default=20, metavar="N", help="default: 20")
+    listing = add_action(actions, "list", "List one model's versions, newest first, or all models", list_versions)
+    listing.add_argument("--all", action="store_true", help="list every model, with its state and version in service")
+    listing.add_argument("--limit", type=parse_positive_integer, metavar="N", help=f"default: {DEFAULT_VERSION_COUNT}")
     listing.add_argument("--before", type=parse_positive_integer, metavar="VERSION", help="only versions below this")
     listing.add_argument("--published", action="store_true", help="only published versions")
 
@@ -44,7 +49,10 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     reset = add_action(actions, "reset-watermark", summary, reset_watermark)
 
     deletion = add_action(actions, "delete", "Take a model out of service, with its retrains", delete_model)
-    deletion.add_argument("name", metavar="NAME")
+    pause = add_action(actions, "pause", "Pause a model's schedule, and cancel its scheduled retrains", pause_schedule)
+    resume = add_action(actions, "resume", "Resume a model's paused schedule", resume_schedule)
+    for action in (deletion, pause, resume):
+        action.add_argument("name", metavar="NAME")
 
     prune = add_action(actions, "prune", "Remove the coefficient files of old id models for good", prune_coefficients)
     prune.add_argument(
@@ -57,9 +65,9 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
     for action in (get, listing, export, reset):
         add_model_option(action)
-    for action in (get, listing, export, revert, override, promote, reset, deletion, prune):
+    for action in (get, listing, export, revert, override, promote, reset, deletion, pause, resume, prune):
         add_connection_options(action)
-    for action in (get, listing, revert, override, promote, reset, prune):
+    for action in (get, listing, revert, override, promote, reset, pause, resume, prune):
         add_json_option(action)
 
 
@@ -87,9 +95,19 @@ def get_model(arguments: argparse.Namespace) -> None:
         print_json(model)
 
 
+def _list_models(arguments: argparse.Namespace) -> None:
+    if arguments.limit or arguments.before or arguments.published or arguments.model != DEFAULT_MODEL:
+        raise InputError("--all lists models, so it excludes --model, --limit, --before and --published")
+    models = create_client(arguments).list_models()
+    print_result(models, format_model_table(models), as_json=arguments.json)
+
+
 def list_versions(arguments: argparse.Namespace) -> None:
+    if arguments.all:
+        _list_models(arguments)
+        return
     versions = create_client(arguments, arguments.model).list_versions(
-        limit=arguments.limit, before=arguments.before, published_only=arguments.published
+        limit=arguments.limit or DEFAULT_VERSION_COUNT, before=arguments.before, published_only=arguments.published
     )
     rows = [
         (
@@ -124,9 +142,20 @@ def reset_watermark(arguments: argparse.Namespace) -> None:
     print_result(model, f"any snapshot that is newer than {model.snapshot!r} can publish", as_json=arguments.json)
 
 
+def pause_schedule(arguments: argparse.Namespace) -> None:
+    schedule = create_client(arguments, arguments.name).pause_schedule()
+    print_result(schedule, f"paused the schedule of model {arguments.name!r}", as_json=arguments.json)
+
+
+def resume_schedule(arguments: argparse.Namespace) -> None:
+    schedule = create_client(arguments, arguments.name).resume_schedule()
+    text = f"resumed the schedule of model {arguments.name!r}; next scheduled retrain: {describe_schedule(schedule)}"
+    print_result(schedule, text, as_json=arguments.json)
+
+
 def delete_model(arguments: argparse.Namespace) -> None:
     client = create_client(arguments)
-    if (models := client.get_status().models) and arguments.name not in (model.name for model in models):
+    if arguments.name not in (model.name for model in client.list_models()):
         raise InputError(f"model {arguments.name!r} does not exist")
     client.delete_model(arguments.name)
     print_progress(f"deleted model {arguments.name!r}")

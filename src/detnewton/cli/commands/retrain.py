@@ -114,7 +114,7 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
 def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None:
     result = f"{status.state} as version {status.version}" if status.state in _SUCCESSFUL_STATES else status.state
     if status.replaced_by is not None:
-        result = f"replaced by version {status.replaced_by}"
+        result = f"replaced by version {status.replaced_by}" if status.replaced_by else "no longer in service"
     # With --wait, the reason of a failure is the error message.
     shows_reason = status.reason and (not arguments.wait or status.state == RetrainState.CANDIDATE)
     reason = f" ({status.reason})" if shows_reason else ""

@@ -5,6 +5,7 @@ from collections import Counter
 
 from detnewton.api import ClusterStatus, ModelStatus, Problem, ReplicaStatus, RetrainStatus, SiteStatus, VersionOrigin
 from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.model_table import describe_schedule, format_model_table
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import format_table, format_time, join_lines, print_result
 from detnewton.formats.reports import WorkerState
@@ -41,24 +42,21 @@ def _format_status(status: ClusterStatus) -> str:
     lines += [
         f"published version: {_describe_publication(default_model)}",
         *(_describe_retrain(status.retrain) if status.retrain else ["no current retrain"]),
-        *(f"queued: retrain {retrain_id}" for retrain_id in status.queued_retrain_ids),
+        *(
+            f"{'running' if key in status.running_retrain_ids else 'queued'}: retrain {key}"
+            for key in status.queued_retrain_ids
+        ),
     ]
-    if status.schedule and status.schedule.next_due_at:
-        lines.append(f"next scheduled retrain: {format_time(status.schedule.next_due_at)}")
+    if status.schedule and (status.schedule.next_due_at or status.schedule.is_paused):
+        lines.append(f"next scheduled retrain: {describe_schedule(status.schedule)}")
     if len(status.models) > 1:
-        header = ("model", "published", "next scheduled retrain")
-        lines += ["", *format_table(header, [_describe_model(model) for model in status.models]).splitlines()]
+        lines += ["", *format_model_table(status.models).splitlines()]
     return join_lines(lines)
 
 
 def _describe_problem(problem: Problem) -> list[str]:
     actions = [f"{action.text} {action.command}".rstrip() for action in problem.actions]
     return [f"{problem.severity}: {problem.message}", *(f"  {line}" for line in (problem.cause, *actions) if line)]
-
-
-def _describe_model(model: ModelStatus) -> tuple[object, ...]:
-    due_time = format_time(model.schedule.next_due_at) if model.schedule.next_due_at else "-"
-    return model.name, _describe_publication(model), due_time
 
 
 def _describe_publication(model: ModelStatus) -> str:

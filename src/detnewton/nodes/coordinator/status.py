@@ -14,6 +14,7 @@ from detnewton.api import (
     Action,
     ClusterStatus,
     ConnectionState,
+    ErrorCode,
     Health,
     ModelStatus,
     ReplicaStatus,
@@ -28,6 +29,7 @@ from detnewton.api import (
 from detnewton.config.deployment import DeploymentConfig, reserve_columns
 from detnewton.control.admission import get_served_label
 from detnewton.control.attempts import is_in_service
+from detnewton.control.errors import ApiError
 from detnewton.control.planning import list_queue
 from detnewton.control.schedule import compute_due_time, get_settings, is_plain_pause
 from detnewton.control.state import ClusterState, Retrain
@@ -54,8 +56,8 @@ def describe_retrain(
     request, attempt = retrain.request, retrain.attempt
     state, reason = _derive_state(replica, retrain, live)
     publication, replaced_by = control.get_model(request.model).publication, None
-    if state is RetrainState.PUBLISHED and publication and not is_in_service(control, retrain, attempt):
-        replaced_by = publication.version
+    if state is RetrainState.PUBLISHED and not is_in_service(control, retrain, attempt):
+        replaced_by = publication.version if publication else 0
     is_active = live is not None and retrain.id in live.running and not retrain.is_finished
     has_settings = retrain.id in control.retrains and len(encode_value(request.settings)) <= _MAX_SETTINGS_BYTES
     return RetrainStatus(
@@ -100,6 +102,7 @@ def describe_schedule(config: DeploymentConfig, control: ClusterState, model_nam
         last_due_at=state.fired_due_times[-1] if state.fired_due_times else None,
         next_due_at=compute_due_time(settings, now, int(has_fired)) if settings.enabled else None,
         preloaded_snapshot=control.preloaded_snapshot if model_name == DEFAULT_MODEL else None,
+        is_paused=state.is_paused,
     )
 
 
@@ -150,6 +153,7 @@ async def read_recent_retrains(replica: Replica, limit: int, model_name: str | N
 class StoredView:
     """Empty where the replica could not confirm the stored state."""
 
+    is_complete: bool = False
     control: ClusterState | None = None
     current: Retrain | None = None
     yielded: Retrain | None = None
@@ -222,6 +226,7 @@ async def _read_stored_view(replica: Replica) -> StoredView:
         for name, entry in view.published.items():
             if entry is not None:
                 view.publications[name] = await describe_version(log, entry)
+        view.is_complete = True
     return view
 
 
@@ -253,7 +258,8 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         retrain=describe(stored.current) if stored.current else None,
         queued_retrain_ids=[other for other in unfinished_ids if not stored.current or other != stored.current.id],
         schedule=describe_schedule(replica.config, control, DEFAULT_MODEL) if control else None,
-        models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
+        models=_describe_models(replica, stored, view.live),
+        running_retrain_ids=[key for key in unfinished_ids if view.live and key in view.live.running],
     )
     yielded = describe(stored.yielded) if stored.yielded else None
     schedule_problems = view.live.schedule_problems if view.live else {}
@@ -279,6 +285,26 @@ def compute_max_age_seconds(config: DeploymentConfig, control: ClusterState, nam
     return interval_seconds + config.timing.deadline_seconds if is_periodic else None
 
 
+async def read_models(replica: Replica) -> list[ModelStatus]:
+    stored, live = await asyncio.gather(_read_stored_view(replica), replica.fetch_live_state())
+    if not stored.is_complete:
+        raise ApiError(ErrorCode.UNAVAILABLE, f"replica {replica.identity.name} cannot confirm the list of models")
+    return _describe_models(replica, stored, live)
+
+
+def _describe_models(replica: Replica, stored: StoredView, live: LiveState | None) -> list[ModelStatus]:
+    if (control := stored.control) is None:
+        return []
+    first_retrains = {retrain.target: retrain for retrain in reversed(list_queue(control, replica.config))}
+    models = []
+    for name in stored.published:
+        model = _describe_model(replica, stored, control, name)
+        if retrain := first_retrains.get((name, True)) or control.retrains.get(control.get_model(name).last_retrain_id):
+            model = replace(model, retrain_id=retrain.id, retrain_state=_derive_state(replica, retrain, live)[0])
+        models.append(model)
+    return models
+
+
 def _describe_model(replica: Replica, stored: StoredView, control: ClusterState, name: str) -> ModelStatus:
     published, now = stored.publications.get(name), time.time()
     schedule = describe_schedule(replica.config, control, name)
@@ -291,6 +317,7 @@ def _describe_model(replica: Replica, stored: StoredView, control: ClusterState,
         schedule=schedule,
         published=published,
         is_stale=published is not None and now - (published.trained_at or now) > max_age_seconds,
+        priority=replica.config.get_priority(name, publish=True),
     )
 
 

@@ -6,7 +6,7 @@ from collections import Counter
 
 from aiohttp import web
 
-from detnewton.api import ErrorCode, SuspendedSites, WorkerList
+from detnewton.api import ErrorCode, ModelList, SuspendedSites, WorkerList
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.errors import ApiError
@@ -22,6 +22,7 @@ from detnewton.nodes.coordinator.status import (
     describe_retrain,
     read_cluster_status,
     read_cluster_view,
+    read_models,
 )
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
@@ -29,6 +30,10 @@ from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, 
 
 async def get_status(call: Call) -> web.Response:
     return create_json_response(await read_cluster_status(call.replica))
+
+
+async def list_models(call: Call) -> web.Response:
+    return create_json_response(ModelList(await read_models(call.replica)))
 
 
 async def forget_workers(call: Call, term: LeaderTerm) -> web.Response:

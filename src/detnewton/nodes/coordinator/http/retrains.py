@@ -17,7 +17,7 @@ from detnewton.api import (
 )
 from detnewton.api_routes import RetrainQuery
 from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
-from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
+from detnewton.control.commands import PreloadSnapshot, SetSchedule, SetSchedulePause, SubmitRetrain
 from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
 from detnewton.control.order import find_last_occurrence, resolve_snapshot
@@ -160,16 +160,22 @@ async def _create_schedule_response(call: Call, model_name: str) -> web.Response
 
 
 async def set_schedule(call: Call, term: LeaderTerm) -> web.Response:
-    try:
-        call.replica.config.snapshots.validate_schedule(call.body)
-    except ValueError as error:
-        raise InputError(str(error)) from error
     await term.execute_command(SetSchedule(call.query.model, call.body, revision=call.query.revision))
     return await get_schedule(call)
 
 
 async def reset_schedule(call: Call, term: LeaderTerm) -> web.Response:
     await term.execute_command(SetSchedule(call.query.model, None, revision=call.query.revision))
+    return await get_schedule(call)
+
+
+async def pause_schedule(call: Call, term: LeaderTerm) -> web.Response:
+    await term.execute_command(SetSchedulePause(call.query.model, True, revision=call.query.revision))
+    return await get_schedule(call)
+
+
+async def resume_schedule(call: Call, term: LeaderTerm) -> web.Response:
+    await term.execute_command(SetSchedulePause(call.query.model, False, revision=call.query.revision))
     return await get_schedule(call)
 
 
