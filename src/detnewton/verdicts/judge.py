@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
+from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport, ServedEvaluation
 from detnewton.formats.settings import compute_decay
 from detnewton.id_optimizer.result import FieldFits
@@ -439,7 +440,8 @@ class _Judge:
             self._reject_tie(ages, f"its labels are inverted, compared with those of {names[0]!r}")
         if margin < 0:
             message = f"its labels are inverted, compared with those of {len(ages)} older snapshots"
-            value, baseline = (statistics[age].click_rate for age in (0, ages[0]))
+            sampling_rate = self._settings.negative_sampling_rate
+            value, baseline = (remove_sampling(statistics[age].click_rate, sampling_rate) for age in (0, ages[0]))
             return [FailedCheck(measure=GateMeasure.CLICK_RATE, value=value, baseline=baseline, message=message)]
         for age in ages:
             self._add_verdict(age, "its labels are inverted, compared with those of most snapshots", False)

@@ -91,7 +91,8 @@ export class ViewReader {
       model.published && this.#fetchCached(`models/${model.published.version}`),
     ]);
     const current = status.retrain?.model === name ? status.retrain : null;
-    const retrain = retrainId ? selected : (current ?? retrains[0]);
+    const running = retrains.findLast(({ id }) => status.running_retrain_ids.includes(id));
+    const retrain = retrainId ? selected : (current ?? running ?? retrains[0]);
     const rounds = retrain?.rounds ?? [];
     const summaries = await this.#readSummaries(rounds);
     return { ...empty, retrains, versions, publishedModel, retrain, rounds, summaries };

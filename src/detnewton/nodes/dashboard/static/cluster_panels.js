@@ -73,16 +73,38 @@ function createReplicaTile({ replicas, leader }) {
   return createTile("Ready replicas", `${readyCount} / ${replicas.length}`, detail, color);
 }
 
-function createQueueTile({ status: { retrain, queued_retrain_ids: queue }, model, now }) {
-  const queued = `${queue.length} queued`;
+function describeNextRetrain({ next_due_at: dueAt, is_paused: isPaused }, now) {
+  if (isPaused) return createBadge("paused");
+  return dueAt == null ? "on request" : dueAt < now ? "due" : `in ${formatAge(dueAt - now)}`;
+}
+
+function createQueueTile({ status, model, now }) {
+  const { retrain, queued_retrain_ids: otherIds, running_retrain_ids: runningIds } = status;
+  const runningCount = otherIds.filter((id) => runningIds.includes(id)).length;
+  const queued = `${runningCount > 0 ? `${runningCount} more running, ` : ""}${otherIds.length - runningCount} queued`;
   if (retrain?.finished_at === null) {
     const link = createLink({ model: retrain.model, retrain: retrain.id }, retrain.snapshot);
     const detail = [link, ` for ${retrain.model}, ${queued}`];
     return createTile("Current retrain", retrain.state, detail, retrain.state === "delayed" ? "bad" : "");
   }
-  const dueAt = model?.schedule.next_due_at;
-  const next = dueAt == null ? "on request" : dueAt < now ? "due" : `in ${formatAge(dueAt - now)}`;
-  return createTile("Next retrain", next, queued);
+  return createTile("Next retrain", describeNextRetrain(model?.schedule ?? {}, now), queued);
+}
+
+export function renderModels({ status, modelName, now }) {
+  const describeRetrain = ({ name, retrain_id: id, retrain_state: state }) =>
+    id ? createLink({ model: name, retrain: id }, createBadge(state)) : "–";
+  const describeAge = ({ published, is_stale: isStale }) =>
+    published ? [isStale && [createBadge("stale"), " "], formatAge(now - published.trained_at)] : "–";
+  const columns = [
+    ["Model", ({ name }) => createLink({ model: name }, name), "text"],
+    ["Retrain", describeRetrain],
+    ["In service", ({ published }) => (published ? [`v${published.version} `, describeOrigin(published)] : "none")],
+    ["Snapshot", ({ published }) => published?.snapshot ?? "–", "text"],
+    ["Age", describeAge, "number"],
+    ["Next retrain", ({ schedule }) => describeNextRetrain(schedule, now), "number"],
+    ["Priority", ({ priority }) => priority, "number"],
+  ];
+  return createTable("models", columns, status.models, { getKey: ({ name }) => name, selectedKey: modelName });
 }
 
 export function renderSummary(view) {

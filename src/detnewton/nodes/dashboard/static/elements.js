@@ -5,7 +5,7 @@ import { getLimit, isLimitRaised } from "./limits.js";
 const STATE_COLORS = {
   good: ["published", "candidate", "ready", "connected", "answered", "passed"],
   primary: ["running", "working", "listing", "leader"],
-  warning: ["delayed", "slow", "not ready", "revert", "override", "degraded"],
+  warning: ["delayed", "slow", "not ready", "revert", "override", "degraded", "paused"],
   bad: ["rejected", "failed the gate", "failed", "unreachable", "silent", "unresponsive", "disconnected", "down", "stale"],
 };
 

@@ -20,6 +20,7 @@ const STATUS_PANELS = {
   workers: poolPanels.renderWorkers,
 };
 const MODEL_PANELS = {
+  models: clusterPanels.renderModels,
   summary: clusterPanels.renderSummary,
   retrain: retrainPanels.renderRetrain,
   gate: retrainPanels.renderGate,

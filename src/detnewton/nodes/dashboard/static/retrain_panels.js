@@ -157,21 +157,32 @@ export function renderRounds({ rounds }) {
   return createTable("rounds", columns, rounds.toReversed(), { getKey: (round) => round.version });
 }
 
-function createFailedCheckTable(checks) {
+// The checks compare click rates that are corrected for `negative_sampling_rate`.
+function createFailedCheckTable(checks, isSampled) {
+  const names = isSampled ? { ...MEASURE_NAMES, click_rate: "Corrected click rate" } : MEASURE_NAMES;
   const columns = [
-    ["Failed check", ({ measure, site }) => MEASURE_NAMES[measure] + (site === null ? "" : ` of ${site}`), "text"],
+    ["Failed check", ({ measure, site }) => names[measure] + (site === null ? "" : ` of ${site}`), "text"],
     ["Value", (check) => createSpan("bad", formatPrecise(check.value, 4)), "number"],
     ["Baseline", (check) => formatPrecise(check.baseline, 4), "number"],
   ];
   return createTable("checks", columns, checks, { getKey: (check) => `${check.measure} ${check.site}` });
 }
 
+// `samplingRate` is null if the retrain's settings are no longer stored.
+function listClickRateColumns(samplingRate) {
+  const createColumn = (heading, getRate) => [heading, (row) => formatPrecise(getRate(row.click_rate), 3), "number"];
+  const sampled = createColumn(samplingRate === 1 ? "Click rate" : "Sampled click rate", (rate) => rate);
+  if (samplingRate === 1 || samplingRate === null) return [sampled];
+  return [sampled, createColumn("Corrected click rate", (rate) => rate / (rate + (1 - rate) / samplingRate))];
+}
+
 export function renderGate({ retrain }) {
   const gate = retrain?.gate;
   if (!gate) return null;
+  const samplingRate = retrain.settings && (retrain.settings.negative_sampling_rate ?? 1);
   const columns = [
     ["Site", (row) => row.site ?? createElement("strong", {}, "All"), "text"],
-    ["Click rate", (row) => formatPrecise(row.click_rate, 3), "number"],
+    ...listClickRateColumns(samplingRate),
     ["Log-loss", (row) => formatFixed(row.candidate.log_loss, 5), "number"],
     ["Previous", (row) => formatFixed(row.current?.log_loss, 5), "number"],
     ["Norm. entropy", (row) => formatFixed(row.candidate.normalized_entropy, 3), "number"],
@@ -182,7 +193,7 @@ export function renderGate({ retrain }) {
   const rows = `on ${formatCount(gate.overall.row_count)} ${gate.is_held_out ? "held-out" : "training"} rows`;
   return [
     createRow(createBadge(gate.violations.length === 0 ? "passed" : "failed"), createSpan("muted", rows)),
-    createFailedCheckTable(gate.failed_checks),
+    createFailedCheckTable(gate.failed_checks, samplingRate !== 1),
     createTable("gate", columns, [gate.overall, ...(sites.length > 1 ? sites : [])], { getKey: (row) => row.site ?? "" }),
   ];
 }
