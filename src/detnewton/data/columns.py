@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from detnewton.cell_text import NUMBER
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES
+from detnewton.data.partitions import list_unselected_keys
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
@@ -65,6 +66,7 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     )
     reserved.update(_list_filter_only_columns(table, settings))
     skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
+    skipped.update(list_unselected_keys(table, settings))
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
         selected = _match_with_structs(table, names, settings.features, "features")

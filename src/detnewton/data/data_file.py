@@ -12,6 +12,7 @@ from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.page_hashes import PageHashes, ReadObserver
 from detnewton.errors import InputError
+from detnewton.formats.splits import FileMetadata
 from detnewton.numerics.buffers import allocate_buffer
 
 Directory = dict[str, "DataFile | None"]
@@ -66,6 +67,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     inode: int = 0
     """Both are 0 if unknown. Unlike `version`, they differ in a copy of a local file, and after every rewrite."""
     observer: ReadObserver = _NO_OBSERVER
+    metadata: FileMetadata | None = None
 
     @property
     def is_local(self) -> bool:

@@ -17,6 +17,7 @@ from detnewton.data.completion import has_parent_marker, is_staged_in_parent
 from detnewton.data.data_file import Directory
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER, is_listed_directory, is_staging
+from detnewton.data.partitions import NULL_PARTITION_VALUE
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.selection import select_span
 from detnewton.data.snapshots import (
@@ -38,8 +39,6 @@ from detnewton.vectors import is_vector
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
-_NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
-"""What Spark, Hive and Arrow write for a null."""
 _IMPALA_STAGING_NAME = "_impala_insert_staging"
 """Impala leaves this directory behind, empty, when it has committed."""
 
@@ -92,7 +91,7 @@ class DataLocation:
             return EVERY_SITE
         if directory := self.find_site_directory(path):
             value = directory.partition("=")[2]
-            return EVERY_SITE if value in ("", _NULL_PARTITION_VALUE) else unquote(value)
+            return EVERY_SITE if value in ("", NULL_PARTITION_VALUE) else unquote(value)
         raise InputError(
             f"file {path} belongs to no site: snapshots.site_partition is {self.site_partition!r}, "
             f"so its path needs a directory {self.site_partition}=SITE"

@@ -116,6 +116,14 @@ class TableFile:
     struct_types: dict[str, pa.DataType] = field(default_factory=dict)
     """The columns that `schema` lists as their fields. They can still be read whole."""
 
+    def wrap_spans(
+        self, read_spans: Callable[["TableFile", list[str]], Iterator[RowSpan]], schema: pa.Schema
+    ) -> "TableFile":
+        """Return a table with `schema`, whose spans `read_spans` derives from this one or from its selected rows."""
+        select = self.select_rows
+        select_rows = None if select is None else lambda rows: select(rows).wrap_spans(read_spans, schema)
+        return replace(self, schema=schema, read_spans=partial(read_spans, self), select_rows=select_rows)
+
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
         if name in self._names:

@@ -14,6 +14,20 @@ _ALIGNMENT_TOLERANCE = 0.25
 """A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
 
 
+PartitionValue = bool | int | float | str | None
+"""A date or a time is its text."""
+
+
+class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """What a table's log, or a request that names its files, states about a file. The file's bytes do not show it."""
+
+    partition_values: tuple[tuple[str, PartitionValue], ...] = ()
+    column_mapping: bytes = b""
+    """From `encode_column_mapping`. Empty if the file's column names are the table's."""
+    deleted_rows: bytes = b""
+    """From `encode_deleted_rows`. Empty if there is none."""
+
+
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     """One data file. Copies on different machines differ only in `version` and `change_time_ns`."""
 
@@ -21,7 +35,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     """The index of its snapshot in the window; 0 is the newest."""
     shard: str
     path: str
-    """Relative to the snapshot."""
+    """Relative to the snapshot. With `metadata`: relative to the root, or absolute in the root's store."""
     byte_count: int
     is_splittable: bool
     """A range of its rows can be read without reading the rows before it."""
@@ -33,6 +47,8 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     """Of a local file, or else 0. It tells a file from a copy or a replacement that has the same `version`."""
     fingerprint: str = ""
     """The manifest's. For a file that the leader cannot list: its authority, once that is known."""
+    metadata: FileMetadata | None = None
+    """None for a file that was found by listing a directory."""
 
     @property
     def identity(self) -> tuple[str, int, str, int]:

@@ -1,0 +1,84 @@
+"""Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from functools import partial
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from detnewton.cell_text import fold_name
+from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.errors import InputError
+from detnewton.formats.settings import CsvDialect, DataSettings
+from detnewton.formats.splits import PartitionValue
+
+NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+"""What Spark, Hive and Arrow write for a null."""
+_PARTITION_METADATA = {b"detnewton.partition": b""}
+_TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
+
+
+def parse_partition_values(path: str) -> dict[str, PartitionValue]:
+    """Return the text of each directory `KEY=VALUE` of a file's `path`. The deepest of equal keys applies."""
+    parts = (component.partition("=") for component in path.split("/")[:-1])
+    return {
+        unquote(key): None if value in ("", NULL_PARTITION_VALUE) else unquote(value)
+        for key, separator, value in parts
+        if key and separator
+    }
+
+
+def is_partition_field(field: pa.Field) -> bool:
+    return bool(field.metadata == _PARTITION_METADATA)
+
+
+def list_unselected_keys(table: TableFile, settings: DataSettings) -> list[str]:
+    """Return the partition columns that no setting names exactly. They are no features, whatever a pattern matches."""
+    names = {*map(fold_name, (*settings.features, *(settings.bucket or ()))), *_list_discrete_names(settings)}
+    return [field.name for field in table.schema if is_partition_field(field) and fold_name(field.name) not in names]
+
+
+def add_partition_columns(table: TableFile, values: Mapping[str, PartitionValue], dialect: CsvDialect) -> TableFile:
+    """Append a column for each key that `table` lacks. Text becomes a number if `dialect` uses the column as one."""
+    stored_names = set(map(fold_name, table.schema.names)) if values else set()
+    if not (constants := {key: value for key, value in values.items() if fold_name(key) not in stored_names}):
+        return table
+    if isinstance(dialect, DataSettings):
+        names = filter(None, (dialect.label, dialect.weight, dialect.offset, *dialect.features))
+        numeric_names = set(map(fold_name, names)) - _list_discrete_names(dialect)
+        numeric_names.update(map(fold_name, dialect.bucket or ()))
+        constants |= {key: _parse_number(key, constants[key]) for key in constants if fold_name(key) in numeric_names}
+    fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
+    schema = pa.schema([*table.schema, *fields], table.schema.metadata)
+
+    def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        stored_columns = span.read_columns([name for name in names if name not in constants])
+        for name in names:
+            if name in constants:
+                yield pa.chunked_array([pa.repeat(constants[name], span.row_count)])
+            else:
+                yield next(stored_columns)
+
+    def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
+        for span in stored.read_spans([name for name in names if name not in constants]):
+            yield replace(span, read_columns=partial(read_columns, span))
+
+    return table.wrap_spans(read_spans, schema)
+
+
+def _list_discrete_names(settings: DataSettings) -> set[str]:
+    return set(map(fold_name, (*settings.categorical, *(settings.ids or ()))))
+
+
+def _parse_number(key: str, value: PartitionValue) -> PartitionValue:
+    if not isinstance(value, str):
+        return value
+    if value.lower() in ("true", "false"):
+        return value.lower() == "true"
+    try:
+        return float(value)
+    except ValueError:
+        raise InputError(
+            f"partition key {key!r} has the value {value!r}, expected a number; name it in --categorical or --ids"
+        ) from None
