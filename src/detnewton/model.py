@@ -94,6 +94,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """Those, in lower case, whose text had a decimal comma in training. Scoring assumes no decimal point in them."""
     suspended_sites: list[str] | msgspec.UnsetType = msgspec.UNSET
     """An operator had suspended them, so neither the objective nor `coverage` counts their rows. Unset if none."""
+    table_version: str | msgspec.UnsetType = msgspec.UNSET
+    """The Delta version or the Iceberg snapshot id at which every snapshot was read. Unset for plain files."""
     other_shares: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
     """By categorical column that has any: the share of the training rows, by weight, that were folded into `other`."""
     ids: IdCoefficients | msgspec.UnsetType = msgspec.UNSET

@@ -13,6 +13,10 @@ from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
+from detnewton.data.table_logs.roots import (
+    find_current_files,
+    split_table_uri,
+)
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
@@ -43,9 +47,11 @@ def prepare_source(
 
     Messages name the path and not `location`, which may be a URI with credentials.
     """
-    store, path = resolve_uri(location)
     with translate_path_errors():
+        if table := split_table_uri(location):
+            return Source(*table, find_current_files(location))
         files = find_files(location)
+    store, path = resolve_uri(location)
     name = os.path.basename(path)
     snapshot = name
     if snapshot_pattern is not None:

@@ -65,7 +65,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
         return
     if attempt.files is not None:
-        if attempt.files.digest == listing.digest:
+        if attempt.files.digest == listing.digest and not listing.replaces_version(attempt.files):
             return
         draft.restart_attempt(retrain.id)
         if attempt.files.snapshot_key != listing.snapshot_key:
@@ -76,7 +76,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     reserved_columns = tuple(sorted(_list_reserved_columns(draft, retrain)))
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if (result := retrain.result) and not result.shard_errors:
-        draft.update_attempt(retrain.id, is_follow_up=listing != result.files and listing.has_same_keys(result.files))
+        is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())
+        draft.update_attempt(retrain.id, is_follow_up=is_changed and listing.has_same_keys(result.files))
     if is_recorded and listing.site_keys and parse_logical_time(request.pattern, request.snapshot.name) is None:
         draft.update_snapshot(request.model, request.snapshot.name, site_keys=listing.site_keys)
     if is_recorded and attempt.origin is Origin.SCHEDULE:

@@ -81,6 +81,16 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The listing has omitted their files."""
     site_keys: dict[str, str] = {}
     """Identifies each site's files of the newest snapshot. Empty unless files belong to sites."""
+    table_version: str | None = None
+    """The attempt reads this version of a table, whatever is committed later."""
+    unreadable_version: str | None = None
+    """An earlier `table_version`, of which the listing has found that the log or a file was deleted."""
+
+    def replaces_version(self, other: "FileSet") -> bool:
+        return other.table_version is not None and self.unreadable_version == other.table_version
+
+    def omit_table_versions(self) -> "FileSet":
+        return msgspec.structs.replace(self, table_version=None, unreadable_version=None)
 
     def is_restriction_of(self, other: "FileSet") -> bool:
         """Return whether the newest snapshot is that of `other`, without the files of further suspended sites."""

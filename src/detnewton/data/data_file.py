@@ -30,6 +30,10 @@ class FileStore(ABC):
 
     is_local = False
 
+    def get_client_options(self) -> dict[str, str]:
+        """Return the endpoint and the credentials for another library's client, under the names of `object_store`."""
+        return {}
+
     @abstractmethod
     def find_file(self, path: str) -> "DataFile | None":
         """Return None if `path` is absent or a directory."""
@@ -139,7 +143,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
         The reads of a file with an ETag are conditional, and raise that error themselves.
         """
-        if self.has_etag:
+        if self.has_etag or self.metadata:  # A table never rewrites a file.
             return
         current = self.store.find_file(self.path)
         # An object store may list milliseconds, but it states whole seconds for one object.

@@ -26,7 +26,10 @@ from detnewton.data.columns import (
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.selection import select_span
-from detnewton.data.snapshots import DataFile, find_files
+from detnewton.data.snapshots import DataFile
+from detnewton.data.table_logs.roots import (
+    find_current_files,
+)
 from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
@@ -115,7 +118,7 @@ def extend_advice(error: InputError, location: str, settings: DataSettings) -> I
     if _ADVICE_PREFIX not in str(error):
         return error
     with ThreadPoolExecutor(count_cores()) as executor:
-        needed = executor.map(partial(_find_needed_options, settings=settings), find_files(location))
+        needed = executor.map(partial(_find_needed_options, settings=settings), find_current_files(location))
         return InputError(_add_advice(str(error), chain.from_iterable(needed), settings))
 
 

@@ -28,6 +28,9 @@ from detnewton.data.snapshots import (
     list_shard_files,
     resolve_uri,
 )
+from detnewton.data.table_logs.roots import (
+    locate_table_file,
+)
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array
@@ -133,6 +136,8 @@ def list_snapshot_files(
 
 def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:
     """Return the file of a catalog's `entry`, without listing anything."""
+    if entry.metadata:
+        return locate_table_file(str(location.root), entry)
     [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
     file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version, entry.is_splittable)
     return structs.replace(file, change_time_ns=entry.change_time_ns)

@@ -1,6 +1,7 @@
 """Tables whose log decides which files hold the current rows. Their directories keep removed files too.
 
-The markers of Databricks' commit protocol are applied, and every other log is refused. See journal/table-metadata.md.
+The markers of Databricks' commit protocol are applied, and a listing refuses every other log.
+`table_logs` reads Delta Lake and Iceberg. See journal/table-metadata.md.
 """
 
 import os
@@ -22,6 +23,10 @@ _MARKERS = {
     ".hoodie_partition_metadata": "an Apache Hudi table",
     ".hoodie_partition_metadata.parquet": "an Apache Hudi table",
     "_spark_metadata": "the output of a Spark streaming query",
+}
+_TABLE_ADVICE = {
+    "a Delta Lake table": ", or name the table itself as the input or snapshots.root",
+    "an Apache Iceberg table": ", or name its current metadata file or iceberg://CATALOG/NAMESPACE.TABLE",
 }
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz")
 _METADATA_DIRECTORY = re.compile(
@@ -62,7 +67,7 @@ def check_entry_names(directory: str, names: Collection[str]) -> None:
         if kind:
             raise InputError(
                 f"{directory}/{name} belongs to {kind}, whose files may include removed or uncommitted rows: "
-                "export its current rows to a directory of plain Parquet files"
+                "export its current rows to a directory of plain Parquet files" + _TABLE_ADVICE.get(kind, "")
             )
 
 

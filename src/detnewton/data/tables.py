@@ -14,9 +14,11 @@ import pyarrow.parquet as pq
 from detnewton.cell_text import fold_name
 from detnewton.data.arrow_batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.data.arrow_vectors import find_vector_length
+from detnewton.data.column_mapping import map_schema
 from detnewton.data.concatenation import check_single_file, check_single_parquet_file
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
+from detnewton.data.deleted_rows import omit_deleted_rows
 from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.data.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.data.names import FileFormat
@@ -40,7 +42,7 @@ from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
 from detnewton.objective.column_patterns import match_names
 from detnewton.row_filter.tree import list_filter_columns
-from detnewton.struct_fields import FieldPath, flatten_schema, get_column
+from detnewton.struct_fields import FieldPath, FlatSchema, flatten_schema, get_column
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -158,7 +160,8 @@ def open_stored_table(
             "convert or rename it, with a leading '.' if it is not data"
         )
     if file.format is FileFormat.PARQUET:
-        return _open_parquet(file)
+        deleted_rows = file.metadata.deleted_rows if file.metadata else b""
+        return omit_deleted_rows(_open_parquet(file), deleted_rows) if deleted_rows else _open_parquet(file)
     file = file.buffer_ends()
     is_csv = file.format is FileFormat.CSV
     table = open_csv(file, dialect, empty_rows, max_span_bytes) if is_csv else _open_arrow(file, max_span_bytes)
@@ -171,7 +174,7 @@ def open_stored_table(
 
 def count_rows(file: DataFile, dialect: CsvDialect) -> int:
     """Return the file's row count, from the footer if the format has one."""
-    if file.format is FileFormat.PARQUET:
+    if file.format is FileFormat.PARQUET and not (file.metadata and file.metadata.deleted_rows):
         row_count: int = _read_footer(file)[0].metadata.num_rows
         return row_count
     return sum(span.row_count for span in open_stored_table(file, dialect).read_spans([]))
@@ -237,7 +240,7 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         reader = _open_parquet_reader(
             source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
         )
-        field_paths = flatten_schema(reader.schema_arrow).paths
+        field_paths = _name_columns(file, reader.schema_arrow).paths
         indexes = _find_leaf_indexes(reader, field_paths)[name]
         for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
             yield get_column(batch, field_paths, name)
@@ -258,13 +261,20 @@ def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     return reader, tail
 
 
+def _name_columns(file: DataFile, schema: pa.Schema) -> FlatSchema:
+    mapping = file.metadata.column_mapping if file.metadata else b""
+    return map_schema(schema, mapping) if mapping else flatten_schema(schema)
+
+
 def _find_leaf_indexes(footer: pq.ParquetReader, field_paths: Mapping[str, FieldPath]) -> dict[str, list[int]]:
     """Return the leaf columns of each column and of each field of a struct."""
     leaf_indexes: dict[str, list[int]] = {}
     field_names = {path: name for name, path in field_paths.items()}
+    is_mapped = any(len(path) == 1 for path in field_names)  # A stored name may then be another column's current one.
     for index, column_path in enumerate(footer.column_paths):
-        leaf_indexes.setdefault(column_path[0], []).append(index)
-        for depth in range(2, len(column_path) + 1):
+        if not is_mapped:
+            leaf_indexes.setdefault(column_path[0], []).append(index)
+        for depth in range(1 if is_mapped else 2, len(column_path) + 1):
             if name := field_names.get(tuple(column_path[:depth])):
                 leaf_indexes.setdefault(name, []).append(index)
     return leaf_indexes
@@ -272,7 +282,7 @@ def _find_leaf_indexes(footer: pq.ParquetReader, field_paths: Mapping[str, Field
 
 def _open_parquet(file: DataFile) -> TableFile:
     footer, tail = _read_footer(file)
-    metadata, (schema, field_paths, struct_types) = footer.metadata, flatten_schema(footer.schema_arrow)
+    metadata, (schema, field_paths, struct_types) = footer.metadata, _name_columns(file, footer.schema_arrow)
     # Arrow silently drops the rows beyond a row group's count.
     group_row_count = sum(metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
     if group_row_count < metadata.num_rows:

@@ -25,7 +25,10 @@ from detnewton.data.csv_header import EmptyRows
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_path_errors, translate_read_errors
 from detnewton.data.id_columns import read_id_parts
-from detnewton.data.snapshots import DataFile, find_files
+from detnewton.data.snapshots import DataFile
+from detnewton.data.table_logs.roots import (
+    find_current_files,
+)
 from detnewton.data.tables import RowSpan, TableFile, is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
@@ -82,7 +85,7 @@ def _read_id_column(scorer: IdScorer, span: RowSpan, column: IdColumn) -> FieldE
 
 def find_input_files(input_path: str) -> list[DataFile]:
     with translate_path_errors():
-        return find_files(input_path)
+        return find_current_files(input_path)
 
 
 def open_input(

@@ -22,6 +22,8 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     """The same with the change times. A worker that finds these in the root's path reads the leader's storage."""
     block_lists: dict[str, str] = {}
     """The manifest's, by fingerprint."""
+    table_version: str | None = None
+    """Of a table's partition. A compaction then changes only `change_digests`."""
 
     @cached_property
     def has_shard_fingerprints(self) -> bool:

@@ -216,3 +216,5 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Those of `settings.reserved_columns` that other models imply."""
     suspended_sites: tuple[str, ...] = ()
     """Their files are in no snapshot of the window."""
+    table_version: str | None = None
+    """Of the table whose partitions are the window's snapshots."""

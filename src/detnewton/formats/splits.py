@@ -19,7 +19,7 @@ PartitionValue = bool | int | float | str | None
 
 
 class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """What a table's log, or a request that names its files, states about a file. The file's bytes do not show it."""
+    """What a table's log states about a file. The file's bytes do not show it."""
 
     partition_values: tuple[tuple[str, PartitionValue], ...] = ()
     column_mapping: bytes = b""
@@ -35,7 +35,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     """The index of its snapshot in the window; 0 is the newest."""
     shard: str
     path: str
-    """Relative to the snapshot. With `metadata`: relative to the root, or absolute in the root's store."""
+    """Relative to the snapshot. With `metadata`: relative to the root, or an absolute path or URI."""
     byte_count: int
     is_splittable: bool
     """A range of its rows can be read without reading the rows before it."""

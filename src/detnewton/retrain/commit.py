@@ -127,7 +127,11 @@ class ClosedRound:
         available_vectors = {**parent.vectors, **added_vectors}
         vectors = {digest: available_vectors[digest] for digest in checkpoint.list_vector_digests()}
         if published is None:
-            model = replace(self._build_model(update, version), suspended_sites=list(spec.suspended_sites) or UNSET)
+            model = replace(
+                self._build_model(update, version),
+                suspended_sites=list(spec.suspended_sites) or UNSET,
+                table_version=spec.table_version or UNSET,
+            )
             checkpoint, outcome = self._decide_outcome(update, checkpoint, id_sums, vectors)
             if ids and outcome:
                 model = add_id_coefficients(model, ids, vectors)

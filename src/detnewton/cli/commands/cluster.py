@@ -22,6 +22,7 @@ from detnewton.client import UnavailableError
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import REPLICA_COUNTS, Topology
+from detnewton.errors import InputError
 from detnewton.formats.settings import TrainingSettings
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -113,7 +114,10 @@ def run_cluster(arguments: argparse.Namespace) -> None:
 
 def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     from detnewton.cluster.shards import ShardWatcher
+    from detnewton.data.table_logs.roots import detect_table_format
 
+    if not cluster.topology.pool_size and detect_table_format(str(data_directory)):
+        raise InputError(f"{data_directory} is a table, which needs a pool: pass --workers")
     topology, watcher = cluster.topology, ShardWatcher(data_directory)
     shard_sizes = {} if topology.pool_size else watcher.find_new_shards()
     cluster.start_servers(str(data_directory.absolute()), len(shard_sizes) * (1 + topology.standbys_per_shard))

@@ -3,20 +3,32 @@
 from collections.abc import Container, Iterator
 
 from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.table_logs.roots import (
+    detect_table_format,
+    open_table_log,
+)
 from detnewton.errors import DetnewtonError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.snapshot_pattern import get_time_scale, matches_pattern
 from detnewton.nodes.coordinator.series import iterate_snapshots, list_child_paths, mask_numbers, sort_by_numbers
+from detnewton.nodes.coordinator.table_window import is_partition_complete, iterate_partitions
 
 
 def find_newest_snapshot(
     location: DataLocation, marker: str, pattern: str, above: int | None, excluded_names: Container[str] = ()
 ) -> tuple[str, int] | None:
     """Return the name and logical time of the newest snapshot that has `marker`, if that time exceeds `above`."""
-    for name, logical_time in iterate_snapshots(location, pattern):
+    log = open_table_log(location.root)
+
+    def is_complete(name: str) -> bool:
+        return (
+            is_partition_complete(log, location, name, pattern, marker) if log else has_marker(location, name, marker)
+        )
+
+    for name, logical_time in iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern):
         if above is not None and logical_time <= above:
             break
-        if name not in excluded_names and has_marker(location, name, marker):
+        if name not in excluded_names and is_complete(name):
             return name, logical_time
     return None
 
@@ -26,6 +38,8 @@ def discover_pattern(location: DataLocation, marker: str) -> str | None:
 
     Beside a series, names without a number are ignored, and so are its names with a suffix that states no time.
     """
+    if detect_table_format(location.root):
+        raise DetnewtonError("the schedule of a table needs snapshot_pattern, such as 'dt=%Y-%m-%d/hour=%H'")
     patterns = {name: _derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
     if not patterns:
         return None

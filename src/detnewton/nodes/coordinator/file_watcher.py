@@ -4,11 +4,13 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
 from detnewton.control.state import FileSet, Retrain
 from detnewton.data import listing as data_listing
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.feature_names import find_feature_names, select_schema_files
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
@@ -59,6 +61,10 @@ class FileWatcher:
         listing = self._term.lister.get_recent_listing(self._retrain)
         if listing is not None and identify_files(listing).digest != self._files.digest:
             listing = None
+        if listing is not None and listing.spec.table_version != self._files.table_version:
+            listing = None
+        if self._files.table_version:
+            return await self._wait_for_table(listing)
         while listing is None:
             try:
                 current = await self._list_storage(trusts_cache=True)
@@ -74,12 +80,49 @@ class FileWatcher:
         self.listing = listing
         return await self._build_window(listing)
 
+    async def _wait_for_table(self, listing: WindowListing | None) -> Window | None:
+        while self.changed_files is None:
+            try:
+                self.listing = listing or await self._list_storage(table_version=self._files.table_version)
+                if (files := identify_files(self.listing)).digest != self._files.digest:
+                    self.changed_files = files
+                    break
+                window, self.waiting_reason = await self._build_window(self.listing), ""
+                return window
+            except DetnewtonError as error:
+                if self.listing and isinstance(error, InputError):
+                    raise
+                self._set_waiting_reason(error)
+            await self._replace_unreadable_version()
+            await asyncio.sleep(0 if self.changed_files else POLL_SECONDS)
+        return None
+
+    async def _replace_unreadable_version(self) -> None:
+        """Set `changed_files` to the table's latest version, if the log or a file of the attempt's one is deleted."""
+
+        def has_deleted_file(listing: WindowListing, latest: WindowListing) -> bool:
+            paths = {entry.path for item in latest.snapshots for entry in item.files.entries}
+            entries = (entry for item in listing.snapshots for entry in item.files.entries if entry.path not in paths)
+            files = (self.locate_file("", entry) for entry in entries)
+            with translate_read_errors("a file of the table"):
+                return any(file.store.find_file(file.path) is None for file in files)
+
+        with suppress(DetnewtonError):
+            latest, version = await self._list_storage(), self._files.table_version
+            if latest.spec.table_version != version and (
+                self.listing is None or await run_in_daemon_thread(has_deleted_file, self.listing, latest)
+            ):
+                self.changed_files = replace(identify_files(latest), unreadable_version=version)
+
     async def run(self, is_stalled: Callable[[], bool]) -> None:
         """Check the files on request, and periodically while `is_stalled()` or the last check has failed."""
         while True:
             is_requested = await wait_for_event(self._is_check_requested, POLL_SECONDS)
             self._is_check_requested.clear()
-            if self.changed_files is None and (is_requested or self.waiting_reason or is_stalled()):
+            if self._files.table_version:
+                if self.changed_files is None and is_stalled():
+                    await self._replace_unreadable_version()
+            elif self.changed_files is None and (is_requested or self.waiting_reason or is_stalled()):
                 await self._check_files()
                 self._results.notify_waiters()
 
@@ -94,6 +137,8 @@ class FileWatcher:
 
         `is_included` tells whether the result depends on a file of the newest snapshot. Others may have been deleted.
         """
+        if self._files.table_version:  # A version is immutable.
+            return self.changed_files is None
         if self._request_count == 0:
             self.request_check()
         while self.changed_files is None:
@@ -112,7 +157,7 @@ class FileWatcher:
     def locate_file(self, snapshot: str, entry: FileEntry) -> DataFile:
         return data_listing.locate_file(self._location, snapshot, entry)
 
-    async def _list_storage(self, trusts_cache: bool = False) -> WindowListing:
+    async def _list_storage(self, trusts_cache: bool = False, table_version: str | None = None) -> WindowListing:
         term, retrain, spec = self._term, self._retrain, build_spec(self._retrain.request)
         seconds = term.lister.durations.compute_timeout(spec, trusts_cache, SLOW_LISTING_SECONDS)
         reason = f"waiting for the storage: the listing of {spec.snapshot!r} has taken more than {seconds:.0f} s"
@@ -122,7 +167,9 @@ class FileWatcher:
 
         timer = asyncio.get_running_loop().call_later(seconds, report_slow_listing)
         try:
-            return await term.lister.list_files(term.state, retrain.request, retrain.attempt, trusts_cache=trusts_cache)
+            return await term.lister.list_files(
+                term.state, retrain.request, retrain.attempt, trusts_cache=trusts_cache, table_version=table_version
+            )
         finally:
             timer.cancel()
 
@@ -180,6 +227,8 @@ class FileWatcher:
                 (names, unselected_names), byte_count = await asyncio.gather(
                     run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
                 )
+        if not names and spec.table_version:  # No worker lists a table's files.
+            names, unselected_names = await run_in_daemon_thread(read_feature_names)
         catalogs = [snapshot.catalog for snapshot in listing.snapshots]
         return Window(
             catalogs=catalogs,

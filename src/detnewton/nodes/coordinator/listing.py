@@ -53,7 +53,11 @@ def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
     settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
     ages = select_snapshot_ages(listing.ages, settings.half_life)
     implied = sorted(set(settings.reserved_columns or ()).difference(retrain.request.settings.reserved_columns or ()))
-    spec = replace(build_spec(retrain.request), suspended_sites=listing.spec.suspended_sites)
+    spec = replace(
+        build_spec(retrain.request),
+        suspended_sites=listing.spec.suspended_sites,
+        table_version=listing.spec.table_version,
+    )
     return replace(spec, settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
 
 
@@ -62,7 +66,10 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
     settings, newest = listing.spec.settings, listing.snapshots[0]
     catalogs = {age: item.catalog for age, item in zip(listing.ages, listing.snapshots, strict=True)}
     catalogs = {age: catalog for age, catalog in catalogs.items() if catalog.snapshot not in verdicts}
-    contents = [(catalog.digest, sorted(catalog.change_digests.items())) for catalog in catalogs.values()]
+    contents = [
+        (catalog.digest, [] if catalog.table_version else sorted(catalog.change_digests.items()))
+        for catalog in catalogs.values()
+    ]
     causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
     site_digests = newest.catalog.site_digests
     return FileSet(
@@ -77,6 +84,7 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
         suspended_sites=listing.spec.suspended_sites,
         site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
+        table_version=listing.spec.table_version,
     )
 
 
@@ -125,7 +133,13 @@ class WindowLister:
         return listing
 
     async def list_files(
-        self, state: ClusterState, request: TrainingRequest, attempt: Attempt | None = None, *, trusts_cache: bool
+        self,
+        state: ClusterState,
+        request: TrainingRequest,
+        attempt: Attempt | None = None,
+        *,
+        trusts_cache: bool,
+        table_version: str | None = None,
     ) -> WindowListing:
         """Return the current window, or raise `DataUnavailableError` or `InputError`.
 
@@ -141,7 +155,9 @@ class WindowLister:
         errors = []
         for marker in request.markers:
             try:
-                listing = await self._list_window(state, request, verdicts, known_names, marker, trusts_cache)
+                listing = await self._list_window(
+                    state, request, verdicts, known_names, marker, trusts_cache, table_version
+                )
                 break
             except IncompleteSnapshotError as error:
                 errors.append(error)
@@ -161,6 +177,7 @@ class WindowLister:
         known_names: Iterable[str],
         marker: str,
         trusts_cache: bool,
+        table_version: str | None,
     ) -> WindowListing:
         config, spec = self._config.snapshots, replace(build_spec(request), suspended_sites=state.suspended_sites)
         model = ModelRecord() if config.independent_windows else state.get_model(request.model)
@@ -180,7 +197,17 @@ class WindowLister:
                 checked = [] if trusts_cache else [cached[name] for name in known_names if name in cached]
                 try:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
-                        arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
+                        arguments = (
+                            config,
+                            spec,
+                            marker,
+                            judge,
+                            cached,
+                            trusts_cache,
+                            markers,
+                            has_same_files,
+                            table_version,
+                        )
                         list_files = partial(list_window, *arguments)
                         listing = await run_in_daemon_thread(
                             self.durations.measure_listing, spec, trusts_cache, list_files

@@ -12,6 +12,9 @@ from detnewton.control.commands import PreloadSnapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.table_logs.roots import (
+    detect_table_format,
+)
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
@@ -146,6 +149,11 @@ class ScheduleRunner:
             return
         if self._discovery and snapshot in model.snapshots:
             return
-        check = partial(has_marker, self._location, snapshot, settings.marker)
-        if not settings.marker or await self._marker_timeout.run_call(check, settings.interval_seconds):
+
+        def check_marker() -> bool:
+            """Workers preload only files that they list themselves, which excludes those of a table."""
+            location = self._location
+            return not detect_table_format(location.root) and has_marker(location, snapshot, settings.marker)
+
+        if not settings.marker or await self._marker_timeout.run_call(check_marker, settings.interval_seconds):
             await self._term.execute_command(PreloadSnapshot(snapshot))

@@ -5,10 +5,15 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import islice, takewhile
 
+from msgspec.structs import replace
+
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation
 from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.table_logs.roots import (
+    open_table_log,
+)
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.pattern_derivation import derive_pattern
@@ -20,6 +25,7 @@ from detnewton.nodes.coordinator.snapshots import (
     Snapshot,
     SnapshotInspector,
 )
+from detnewton.nodes.coordinator.table_window import is_partition_complete, iterate_partitions, resolve_partition
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.verdicts.ledger import Verdict
 
@@ -59,6 +65,7 @@ def list_window(
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
     has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
+    table_version: str | None = None,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -82,12 +89,32 @@ def list_window(
     )
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
+    if log := open_table_log(config.root, table_version):
+        if spec.manifest or config.shards:
+            raise InputError("a table's log is its manifest: omit the request's manifest and snapshots.shards")
+        spec, newest_time = replace(spec, table_version=log.version), parse_logical_time(pattern, spec.snapshot)
+        if window_size > 1 and newest_time is None:
+            raise InputError(f"window={window_size} of a table needs partitions that do not recur, unlike {pattern!r}")
+        series = (item for item in iterate_partitions(log, pattern) if item[1] < (newest_time or 0))
+        cached_names = set()
+
+    def resolve_snapshot(name: str) -> Snapshot:
+        assert log is not None
+        traces_compactions = not config.trust_listing
+        return resolve_partition(log, inspector.location, name, spec.settings, traces_compactions=traces_compactions)
 
     def is_unchanged(name: str) -> bool:
         cached = cached_snapshots.get(name)
         return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
 
-    if config.trust_listing:
+    if log:
+        newest = resolve_snapshot(spec.snapshot)
+        if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
+            raise IncompleteSnapshotError(
+                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet; if one commit writes "
+                'a whole partition, set snapshots.completion = "job-commit"'
+            )
+    elif config.trust_listing:
         newest = inspector.list_snapshot(spec.snapshot)
     elif not spec.manifest and is_unchanged(spec.snapshot):
         newest = cached_snapshots[spec.snapshot]
@@ -101,7 +128,9 @@ def list_window(
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            if name in cached_names or is_unchanged(name):
+            if log:
+                snapshot = resolve_snapshot(name)
+            elif name in cached_names or is_unchanged(name):
                 snapshot = cached_snapshots[name]
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)

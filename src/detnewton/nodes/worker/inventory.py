@@ -99,6 +99,11 @@ class Storage:
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
+            if assignment.is_table and (self.is_private or self.identity.shard):
+                error = DataUnavailableError("a table needs pool workers without a data directory of their own")
+                return SnapshotListing(Holding([], False, "none"), {}, error)
+            if assignment.is_table:
+                return SnapshotListing()
             digests = assignment.change_digests[age] if assignment.change_digests else {}
             if is_shared and digests and not (age == 0 and assignment.needs_feature_names):
                 return SnapshotListing()

@@ -1,0 +1,1 @@
+"""The logs of Delta Lake and Apache Iceberg tables. Workers never open them."""

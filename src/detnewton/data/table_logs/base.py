@@ -1,0 +1,77 @@
+"""One version of a table, and the snapshot names that select its partitions."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.partitions import parse_partition_values
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.splits import FileMetadata, PartitionValue
+
+WHOLE_TABLE = "all"
+"""The name of the snapshot that has every partition."""
+
+Partition = Mapping[str, PartitionValue]
+
+
+class LoggedFile(NamedTuple):
+    path: str
+    """As `FileEntry.path`."""
+    byte_count: int
+    row_count: int | None
+    """Without deleted rows. None if the log has no statistics."""
+    metadata: FileMetadata
+
+
+class TableLog(ABC):
+    """Every method blocks."""
+
+    version: str
+    """A Delta version or an Iceberg snapshot id."""
+    partition_keys: list[str]
+
+    @abstractmethod
+    def list_files(self, selection: Partition) -> list[LoggedFile]: ...
+
+    @abstractmethod
+    def list_values(self, key: str, selection: Partition) -> set[PartitionValue]:
+        """Return the values of `key` in the selected partitions that have files."""
+
+    @abstractmethod
+    def list_original_paths(self, selection: Partition) -> set[str]:
+        """Identify the selected files and deletions as they were before any compaction that the log still has."""
+
+    def parse_snapshot(self, name: str) -> Partition:
+        selection = parse_partition_values(f"{name}/")
+        if name != WHOLE_TABLE and len(selection.keys() & self.partition_keys) != name.count("/") + 1:
+            raise InputError(
+                f"snapshot {name!r} is no partition of the table: expected {WHOLE_TABLE!r}, or KEY=VALUE "
+                f"components with keys among {self.partition_keys}"
+            )
+        return selection
+
+
+def matches_partition(values: Partition, selection: Partition) -> bool:
+    """`selection` has the text of a snapshot's name, in which an integer may have leading zeros."""
+
+    def is_equal(value: PartitionValue, text: PartitionValue) -> bool:
+        if isinstance(value, bool):
+            return str(value).lower() == text
+        return value == text or (isinstance(value, int | float) and str(value).zfill(len(str(text))) == text)
+
+    return all(is_equal(values[key], text) for key, text in selection.items())
+
+
+@contextmanager
+def translate_log_errors() -> Iterator[None]:
+    """The libraries and their catalog clients share no exception class."""
+    try:
+        yield
+    except DetnewtonError:
+        raise
+    except ImportError as error:
+        raise InputError(f"tables need `pip install 'detnewton[delta]'` or 'detnewton[iceberg]': {error}") from None
+    except Exception as error:
+        raise DataUnavailableError(f"cannot read the table's log: {type(error).__name__}: {error}") from None

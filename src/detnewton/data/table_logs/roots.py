@@ -1,0 +1,101 @@
+"""Recognizes a root that is a table, and resolves its snapshots into entries. Every function blocks."""
+
+import re
+from contextlib import suppress
+from urllib.parse import quote, unquote
+
+import xxhash
+
+from detnewton.data.data_file import DataFile
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.names import FileFormat
+from detnewton.data.snapshots import find_files
+from detnewton.data.stores import URI_SCHEME, resolve_uri
+from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, translate_log_errors
+from detnewton.errors import InputError
+from detnewton.formats.codec import encode_value
+from detnewton.formats.splits import FileEntry
+
+CATALOG_PREFIX = "iceberg://"
+
+
+def detect_table_format(root: str | None) -> str | None:
+    if root is None:
+        return None
+    if root.startswith(CATALOG_PREFIX) or root.partition("?")[0].endswith(".metadata.json"):
+        return "iceberg"
+    store, path = resolve_uri(root)
+    # Credentials may be limited to the snapshots. The listing of a directory still refuses a table's files.
+    with translate_read_errors(f"cannot list {path}"), suppress(PermissionError, UnicodeError):
+        if any(store.find_file(f"{path}/_delta_log/{name}") for name in ("_last_checkpoint", f"{0:020d}.json")):
+            return "delta"
+        if store.find_file(f"{path}/metadata/version-hint.text"):
+            return "iceberg"
+    return None
+
+
+def open_table_log(root: str | None, version: str | None = None) -> TableLog | None:
+    """Return the table at `version`, by default its latest, or None if `root` is no table."""
+    if root is None or (table_format := detect_table_format(root)) is None:
+        return None
+    with translate_log_errors():
+        if table_format == "delta":
+            from detnewton.data.table_logs.delta import DeltaLog
+
+            return DeltaLog(root, version)
+        from detnewton.data.table_logs.iceberg import IcebergLog
+
+        return IcebergLog(root, version)
+
+
+def split_table_uri(uri: str) -> tuple[str, str] | None:
+    """Return the root and the snapshot if `uri` is a table, optionally followed by `/KEY=VALUE` components."""
+    address, separator, query = uri.partition("?") if URI_SCHEME.match(uri) else (resolve_uri(uri)[1], "", "")
+    address, components = address.rstrip("/"), list[str]()
+    while True:
+        parent, _, name = address.rpartition("/")
+        name, root = unquote(name) if URI_SCHEME.match(uri) else name, address + separator + query
+        if not (uri.startswith(CATALOG_PREFIX) and "=" in name) and detect_table_format(root or "/"):
+            return root, "/".join(components) or WHOLE_TABLE
+        if "=" not in name:
+            return None
+        address, components = parent, [name, *components]
+
+
+def list_table_entries(log: TableLog, snapshot: str, site_key: str | None = None) -> dict[FileEntry, int | None]:
+    """Return the sorted entries, each of which is a shard, with their row counts."""
+    if site_key is not None and site_key not in log.partition_keys:
+        raise InputError(f"snapshots.site_partition is {site_key!r}, but the table's keys are {log.partition_keys}")
+    with translate_log_errors():
+        files = log.list_files(log.parse_snapshot(snapshot))
+    entries = {}
+    for path, size, row_count, metadata in sorted(file for file in files if file.row_count != 0):
+        value = dict(metadata.partition_values).get(site_key or "")
+        site, version = "" if value is None else str(value), xxhash.xxh3_64_hexdigest(encode_value(metadata))
+        entries[FileEntry(0, path, path, size, True, version, site, metadata=metadata)] = row_count
+    return entries
+
+
+def locate_table_file(root: str, entry: FileEntry) -> DataFile:
+    """No request is sent. A file in the bucket of `root` is read with the options of that URI."""
+    path = re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", entry.path))
+    scheme, separator, key = path.partition("://")
+    if path.startswith("/"):
+        store, path = resolve_uri(path)
+    elif not separator:
+        store, directory = resolve_uri(root)
+        path = f"{directory}/{path}"
+    elif root.startswith(f"{scheme}://") and resolve_uri(root)[1].split("/")[0] == key.split("/")[0]:
+        store, path = resolve_uri(root)[0], key
+    else:
+        store, path = resolve_uri(f"{scheme}://{quote(key, '/@:')}")
+    return DataFile(store, path, entry.byte_count, None, FileFormat.PARQUET, entry.version, metadata=entry.metadata)
+
+
+def find_current_files(uri: str) -> list[DataFile]:
+    """Return the files of a table's latest version, or `find_files` of any other `uri`."""
+    if not (parts := split_table_uri(uri)) or not (log := open_table_log(parts[0])):
+        return find_files(uri)
+    if not (entries := list_table_entries(log, parts[1])):
+        raise InputError(f"snapshot {parts[1]!r} has no rows in version {log.version} of the table")
+    return [locate_table_file(parts[0], entry) for entry in entries]

@@ -1,0 +1,85 @@
+"""The snapshots of a table: its partitions at one version, and the evidence that one is complete. All calls block."""
+
+from collections.abc import Iterator
+from urllib.parse import quote
+
+from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, has_marker
+from detnewton.data.table_logs.base import TableLog, translate_log_errors
+from detnewton.data.table_logs.roots import CATALOG_PREFIX, list_table_entries
+from detnewton.errors import InputError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern, parse_logical_time
+from detnewton.formats.splits import ShardExpectation, SplitSize
+from detnewton.nodes.coordinator.snapshots import FileListing, IncompleteSnapshotError, Snapshot
+from detnewton.row_filter.values import can_match_partition
+
+
+def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
+    """Yield the name and the logical time of each partition that matches `pattern`, newest first."""
+    names = [""]
+    for prefix in list_prefix_patterns(pattern):
+        if (key := prefix.rpartition("/")[2].partition("=")[0]) not in log.partition_keys:
+            raise InputError(f"snapshot_pattern {pattern!r} must consist of the partition keys {log.partition_keys}")
+        parents, names = names, []
+        for parent in parents:
+            with translate_log_errors():
+                values = log.list_values(key, log.parse_snapshot(parent) if parent else {})
+            for value in values - {None}:
+                texts = [quote(str(value), " :+")]
+                if type(value) is int:
+                    texts.insert(prefix.endswith("%N"), f"{value:02d}")
+                candidates = (f"{parent}/{key}={text}".lstrip("/") for text in texts)
+                names += [name for name in candidates if matches_pattern(prefix, name)][:1]
+    times = {name: time for name in names if (time := parse_logical_time(pattern, name)) is not None}
+    yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
+
+
+def is_partition_complete(log: TableLog, location: DataLocation, name: str, pattern: str, marker: str) -> bool:
+    """A commit is atomic, but a stream adds to an hour in many commits, until it has begun the next hour."""
+    if not marker or location.completion == "job-commit":
+        return True
+    if not str(location.root).startswith(CATALOG_PREFIX) and has_marker(DataLocation(location.root), name, marker):
+        return True
+    logical_time = parse_logical_time(pattern, name)
+    return logical_time is not None and any(other > logical_time for _, other in iterate_partitions(log, pattern))
+
+
+def resolve_partition(
+    log: TableLog, location: DataLocation, name: str, settings: DataSettings, *, traces_compactions: bool
+) -> Snapshot:
+    """With `traces_compactions`, the catalog's `site_digests` are the same before and after a compaction."""
+    row_counts = list_table_entries(log, name, location.site_partition)
+    if not row_counts:
+        raise IncompleteSnapshotError(f"snapshot {name!r} has no rows in version {log.version} of the table")
+    entries = [entry for entry in row_counts if entry.site not in location.suspended_sites]
+    if row_filter := settings.row_filter:
+        entries = [
+            e for e in entries if e.metadata and can_match_partition(row_filter, dict(e.metadata.partition_values))
+        ]
+    if not entries:
+        raise InputError(f"where, or the suspension of sites, excludes every partition of snapshot {name!r}")
+    shards = []
+    for entry in entries:
+        count = row_counts[entry]
+        size = SplitSize(count, None if settings.weight or count is None else float(count))
+        shards.append(
+            ShardExpectation(age=0, shard=entry.shard, files=(entry,), size=size, is_upper_bound=count is None)
+        )
+    site_digests = change_digests = compute_site_digests(entries, compute_change_digest)
+    if traces_compactions:
+        with translate_log_errors():
+            paths = sorted(log.list_original_paths(log.parse_snapshot(name)))
+        # The outputs of a compaction share its inputs, so only the row count shows that one of them was removed.
+        content = paths, sum(count or entry.byte_count for entry, count in row_counts.items())
+        site_digests = dict.fromkeys(change_digests, compute_digest(encode_value(content))[:32])
+    catalog = Catalog(
+        snapshot=name,
+        shards=shards,
+        digest=compute_digest(encode_value((name, sorted(site_digests.items()))))[:32],
+        site_digests=site_digests,
+        change_digests=change_digests,
+        table_version=log.version,
+    )
+    return Snapshot(catalog, FileListing(entries), b"", True, "")

@@ -1,0 +1,109 @@
+"""Delta Lake and Iceberg tables, written by their own libraries, as inputs and roots."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from msgspec.structs import replace
+from pyiceberg.catalog import load_catalog
+from sklearn.linear_model import LogisticRegression
+
+from detnewton.cluster.training import open_trainer
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.data.deleted_rows import encode_deleted_rows
+from detnewton.data.listing import DataLocation
+from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.table_logs.roots import find_current_files
+from detnewton.data.tables import open_table
+from detnewton.errors import InputError
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.formats.splits import FileEntry, FileMetadata, Split
+from detnewton.nodes.coordinator.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.listing import identify_files
+from detnewton.nodes.coordinator.window import list_window
+
+L2 = 1e-3
+
+
+def create_rows(hour, seed, row_count=3000):
+    random = np.random.default_rng(seed)
+    x, y = random.normal(size=(2, row_count))
+    labels = (random.logistic(size=row_count) < x - 0.5 * y).astype(np.int64)
+    return pa.table({"x": x, "y": y, "label": labels, "hour": np.full(row_count, hour)})
+
+
+def train_model(location, **settings):
+    with open_trainer(location, TrainingSettings(l2=L2, **settings), worker_count=2) as trainer:
+        return trainer.run_retrain().model
+
+
+def assert_optimum(model, rows):
+    solver = LogisticRegression(C=1 / (L2 * len(rows)), tol=1e-10, solver="newton-cholesky")
+    solver.fit(np.column_stack([rows[name] for name in model.feature_names]), rows["label"].to_numpy())
+    assert model.row_count == len(rows)
+    np.testing.assert_allclose(model.coefficients, solver.coef_[0], atol=1e-3)
+
+
+def list_files(root, snapshot, table_version=None):
+    spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings())
+    return identify_files(list_window(SnapshotSettings(root=str(root)), spec, table_version=table_version))
+
+
+@pytest.fixture
+def delta_path(tmp_path):
+    for seed, hour in enumerate([1, 2, 2, 3]):
+        write_deltalake(tmp_path / "table", create_rows(hour, seed), partition_by=["hour"], mode="append")
+    return tmp_path / "table"
+
+
+def test_delta_window_omits_deleted_rows_and_has_a_partition_feature(delta_path):
+    DeltaTable(delta_path).delete("x > 1")
+    model = train_model(delta_path / "hour=2", window=2, features=("x", "y", "hour"))
+    rows = pa.concat_tables(create_rows(hour, seed) for seed, hour in enumerate([1, 2, 2]))
+    assert_optimum(model, rows.filter(rows["x"].to_numpy() <= 1))
+    assert (model.table_version, model.older_snapshots) == ("4", ["hour=1"])
+
+
+def test_compaction_is_no_correction_but_an_overwrite_is(delta_path):
+    original = list_files(delta_path, "hour=02")
+    DeltaTable(delta_path).optimize.compact()
+    compacted = list_files(delta_path, "hour=02")
+    assert (original.file_count, compacted.file_count) == (2, 1)
+    assert (compacted.digest, compacted.snapshot_key) == (original.digest, original.snapshot_key)
+    write_deltalake(delta_path, create_rows(2, 9, 6000), mode="overwrite", predicate="hour = 2")
+    assert list_files(delta_path, "hour=02").snapshot_key != original.snapshot_key
+    assert list_files(delta_path, "hour=02", original.table_version) == original
+
+
+def test_partition_is_complete_once_a_later_one_exists(delta_path):
+    for completion, expected in ("marker", "hour=2"), ("job-commit", "hour=3"):
+        location = DataLocation(str(delta_path), completion=completion)
+        assert find_newest_snapshot(location, "_SUCCESS", "hour=%N", None)[0] == expected
+    with pytest.raises(InputError, match="no partition of the table"):
+        list_files(delta_path, "day=1")
+
+
+def test_iceberg_columns_are_matched_by_field_id(tmp_path):
+    catalog = load_catalog("test", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("ads")
+    table = catalog.create_table("ads.clicks", create_rows(1, 0).schema)
+    table.update_spec().add_identity("hour").commit()
+    table.append(pa.concat_tables([create_rows(1, 0), create_rows(2, 1)]))
+    for old_name, new_name in ("x", "z"), ("y", "x"), ("z", "y"):
+        table.update_schema().rename_column(old_name, new_name).commit()
+    model = train_model(f"{table.metadata_location}/hour=2", exclude=("hour",))
+    assert_optimum(model, create_rows(2, 1).rename_columns(["y", "x", "label", "hour"]))
+    assert model.table_version == str(table.current_snapshot().snapshot_id)
+
+
+@pytest.mark.parametrize("part_count", [1, 3, 7])
+def test_splits_partition_the_rows_that_are_not_deleted(tmp_path, part_count):
+    pq.write_table(pa.table({"x": np.arange(160_000)}), tmp_path / "a.parquet", row_group_size=40_000)
+    deleted = np.r_[0, 5, 40_000:80_000, 159_999]
+    [file] = find_current_files(str(tmp_path))
+    file = replace(file, metadata=FileMetadata(deleted_rows=encode_deleted_rows(deleted)))
+    table, entry = open_table(file, TrainingSettings()), FileEntry(0, "a", "a", 1, True)
+    spans = (s for part in range(part_count) for s in read_split_spans(table, ["x"], Split(entry, part, part_count)))
+    actual = np.concatenate([next(span.read_columns(["x"])) for span in spans])
+    np.testing.assert_array_equal(actual, np.delete(np.arange(160_000), deleted))
