@@ -90,7 +90,7 @@ class LeaderProbe:
             lambda reasons, _, message, _find_claim: None in reasons and self._record_use(message),
         )
         self._observe_calls(leader, "_handle_commit", self._record_commit)
-        self._observe_calls(leader.hub, "set_assignment", lambda _, assignment: assignment and self.add_sample())
+        self._observe_calls(leader.hub, "set_assignment", lambda _, item, *_slot: item and self.add_sample())
         self._observe_calls(leader.hub, "set_request", self._record_request)
 
     def get_cpu_seconds(self):
@@ -238,7 +238,7 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
             cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds
             assert status.state == "published", status.reason
             assert (await call_client(client.get_model)).coverage == 1
-            while leader._runner:
+            while leader._runners:
                 await asyncio.sleep(0.1)
             await asyncio.sleep(IDLE_SECONDS)
             total_cpu_seconds = probe.get_cpu_seconds() - probe.samples[0].leader_cpu_seconds

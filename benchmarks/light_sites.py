@@ -147,7 +147,7 @@ class ScriptedHub:
     def __init__(self, workers, join_messages):
         self._workers, self.get_join_message = workers, join_messages.get
 
-    def set_assignment(self, assignment):
+    def set_assignment(self, assignment, slot):
         for worker in self._workers.values():
             worker.set_assignment(assignment)
             if assignment:
@@ -156,7 +156,7 @@ class ScriptedHub:
     def send_allocation(self, allocation):
         self._workers[allocation.worker].set_allocation(allocation, time.monotonic())
 
-    def set_request(self, request, reference_blob):
+    def set_request(self, request, reference_blob, slot):
         for worker in self._workers.values():
             worker.set_request(request, reference_blob, time.monotonic())
 

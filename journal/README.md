@@ -37,7 +37,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [Id rounds on the cluster](id-rounds.md)
 - [Storing and serving id models](id-storage.md)
 - [The gate rejected healthy id models, and published null id columns](id-gate.md)
+- [The metrics of the model in service](served-metrics.md)
+- [Labels that arrive late](late-labels.md)
 - [Loading and scoring ids faster](id-speed.md)
+- [Id rounds waited for the GIL, and profiles sorted every column](id-gil-handoffs.md)
 
 ## Kernels and loading
 
@@ -56,6 +59,10 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [Catalogs, and the check before publication](catalogs.md)
 - [Verifying the copies of a file](copies.md)
+- [Click rates as labels](click-rates.md)
+- [Struct fields, added columns and suffixless parts](ordinary-exports.md)
+- [Partitions without their own marker](partitions-without-markers.md)
+- [GCS and Azure on emulators](gcs-and-azure.md)
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
 - [Reading files from an object store](object-store-reads.md)
@@ -78,6 +85,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [Missing values and categorical columns](encoding.md)
 - [One meaning for a cell](cell-meaning.md)
 - [Scoring large files](file-scoring.md)
+- [Scoring short, wide frames](frame-scoring.md)
+- [Evaluation by segment and against a baseline](segment-evaluation.md)
+- [Backtests](backtest.md)
 - [Exports that score the same](model-export.md)
 - [Named models and candidates](named-models.md)
 - [The penalty sweep and held-out metrics](penalty-sweep.md)
@@ -759,3 +769,6 @@ The [manual](../README.md#documentation) describes the present product.
 - [Verifying convergence without a pooled round](verified-convergence.md)
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
+- [The row filter](row-filter.md)
+
+[Concurrent retrains share one read](shared-reads.md).

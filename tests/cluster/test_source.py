@@ -34,6 +34,6 @@ def test_csv_file_holds_out_the_same_rows_with_any_worker_count(tmp_path, file_n
         assert len(files) == worker_count
         sources = [SplitSource(Split(entry, 0, 1), (file,), "", 0, False) for entry, file in files.items()]
         chunks = [chunk for item in sources for chunk in SplitReader(item, settings, ["x"]).read_chunks(10**8)]
-        masks.append(np.concatenate([segment.read_roles()[-1] for chunk in chunks for segment in chunk.segments]))
+        masks.append(np.concatenate([segment.read_roles()[3] for chunk in chunks for segment in chunk.segments]))
     assert 0 < masks[0].sum() < 1000
     assert masks[0].tolist() == masks[1].tolist() == masks[2].tolist()

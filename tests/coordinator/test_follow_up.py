@@ -156,8 +156,8 @@ async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(mon
     monkeypatch.setattr(leader, "RETURN_WATCH_SECONDS", 0.01)
     monkeypatch.setattr(leader, "list_partial_retrains", Mock(return_value=[partial]))
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
-    replica = Mock(_use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
-    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock(), None), 30) == "partial"
+    replica = Mock(_runners={}, _use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
+    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock()), 30) == "partial"
 
 
 async def fail_follow_up(deployment, paths, change_older_snapshot):

@@ -305,7 +305,7 @@ async def run_simulation(simulation_type, deployment, monkeypatch, seed):
     async def wait_forever(*_arguments):
         await asyncio.Future()
 
-    for owner, name in [(leader.Leader, "_run_queue"), (leader, "watch_snapshots"), (leader, "run_schedules")]:
+    for owner, name in [(leader.Leader, "_run_target"), (leader, "watch_snapshots"), (leader, "run_schedules")]:
         monkeypatch.setattr(owner, name, wait_forever)
     monkeypatch.setattr(leader, "CAMPAIGN_BACKOFF_SECONDS", 0.0)
     async with open_replica(deployment.config, "replica-0") as replica, asyncio.TaskGroup() as tasks:

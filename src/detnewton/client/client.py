@@ -110,7 +110,10 @@ class Client:
         return self._channels["published"].get_age_seconds()
 
     def is_model_confirmed(self) -> bool:
-        """Return whether a replica with a quorum answered the last read of the published model. Sends no request."""
+        """Return whether a replica with a quorum answered the last read of the published model. Sends no request.
+
+        It becomes False `request_timeout_seconds` after a replica fails a read or a poll, unless another has answered.
+        """
         return self._channels["published"].is_confirmed
 
     def list_versions(
@@ -176,6 +179,13 @@ class Client:
     def list_retrains(self, *, limit: int = 20) -> list[api.RetrainStatus]:
         """Return the recent retrains of every model, newest first."""
         return self._pool.read("/v1/retrains", {"limit": limit}).decode(api.RetrainList).retrains
+
+    def list_snapshots(
+        self, first: str | None = None, last: str | None = None, pattern: str | None = None
+    ) -> api.SnapshotList:
+        """Return the snapshots in the cluster's root from `first` to `last`, inclusive."""
+        query = {"first": first, "last": last, "pattern": pattern}
+        return self._pool.read("/v1/snapshots", query).decode(api.SnapshotList)
 
     def cancel_retrain(self, retrain_id: str) -> api.RetrainStatus:
         return self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/cancel").decode(api.RetrainStatus)

@@ -12,7 +12,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.registrations import SnapshotRegistration
-from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
+from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.model import Model
 from detnewton.verdicts.ledger import Verdict
@@ -53,6 +53,8 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     priority: int = 0
     manifest: list[ManifestEntry] = []
     initial_model: Model | None = None
+    baseline_version: int | None = None
+    """Replaces the model in service for a candidate. 0 stands for no model."""
     markers: tuple[str, ...] = ("",)
     """Any one of these files completes the snapshot. The empty name stands for the rules of `[snapshots]`."""
     option_names: tuple[str, ...] = ()
@@ -62,6 +64,8 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
         settings = msgspec.structs.asdict(reserve_columns(self.settings, set()))  # It normalizes `reserved_columns`.
         changed = sorted((name, value) for name, value in settings.items() if value != _DEFAULT_SETTINGS[name])
+        if self.baseline_version is not None:
+            changed.append(("baseline_version", self.baseline_version))
         return compute_digest(encode_value((self.model, self.snapshot, self.publish, changed)))[:24]
 
 
@@ -146,6 +150,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     interruption: Interruption | None = None
     is_input_error: bool = False
     gate: GateReport | None = None
+    served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
 
 
@@ -254,6 +259,8 @@ class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     last_retrain_id: str = ""
     last_outcome: RetrainState | None = None
     """`last_retrain_id` and `last_outcome` are of the publishing retrain that finished last."""
+    served_evaluation: ServedEvaluation | None = None
+    """Of the last publishing retrain of a snapshot that the model in service had not seen."""
     snapshots: dict[str, SnapshotRecord] = {}
     """By name, least recently changed first."""
     schedule: ScheduleState = ScheduleState()

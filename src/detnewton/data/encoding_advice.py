@@ -27,9 +27,7 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.selection import select_span
 from detnewton.data.snapshots import DataFile
-from detnewton.data.table_logs.roots import (
-    find_current_files,
-)
+from detnewton.data.table_logs.roots import find_current_files
 from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings

@@ -28,9 +28,7 @@ from detnewton.data.snapshots import (
     list_shard_files,
     resolve_uri,
 )
-from detnewton.data.table_logs.roots import (
-    locate_table_file,
-)
+from detnewton.data.table_logs.roots import locate_table_file
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array

@@ -16,7 +16,7 @@ from llvmlite import binding
 from numba import types
 from numba.extending import intrinsic
 
-from detnewton.numerics import hessian_kernel, kernels, row_kernels, store_kernel
+from detnewton.numerics import hessian_kernel, kernels, row_kernels, sketch_kernel, store_kernel
 from detnewton.numerics.compilation import create_target_machine
 from detnewton.numerics.ids.signatures import ID_KERNELS
 from detnewton.numerics.layout import MAX_AXIS_COUNT
@@ -30,6 +30,7 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
     "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
+    "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
     "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),

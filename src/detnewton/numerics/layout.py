@@ -15,6 +15,8 @@ MAX_AXIS_COUNT = 3
 MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
+SKETCH_TAIL_SIZE = 4
+"""The distinct values that a column sketch keeps at each end."""
 KERNEL_SIGNATURES = (
     ("store_columns", "lllldddffdd"),
     ("store_columns", "lllldddffdf"),
@@ -24,6 +26,8 @@ KERNEL_SIGNATURES = (
     ("accumulate_hessian", "flldddffddd"),
     ("gather_rows", "flldddd"),
     ("summarize_columns", "flflfddd"),
+    ("sketch_column", "ffdd"),
+    ("sketch_column", "dddd"),
     ("read_footer", "Blllll"),
     ("compute_curvatures", "fdd"),
     ("mark_extreme_rows", "fld?"),

@@ -3,10 +3,7 @@
 from collections.abc import Container, Iterator
 
 from detnewton.data.listing import DataLocation, has_marker
-from detnewton.data.table_logs.roots import (
-    detect_table_format,
-    open_table_log,
-)
+from detnewton.data.table_logs.roots import detect_table_format, open_table_log
 from detnewton.errors import DetnewtonError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.snapshot_pattern import get_time_scale, matches_pattern
@@ -40,19 +37,31 @@ def discover_pattern(location: DataLocation, marker: str) -> str | None:
     """
     if detect_table_format(location.root):
         raise DetnewtonError("the schedule of a table needs snapshot_pattern, such as 'dt=%Y-%m-%d/hour=%H'")
-    patterns = {name: _derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
+    if location.completion != "marker":
+        raise DetnewtonError(
+            f"with snapshots.completion={location.completion!r}, no marker shows which directories are the snapshots; "
+            "set snapshot_pattern"
+        )
+    patterns = {name: derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
     if not patterns:
         return None
-    for pattern in filter(None, patterns.values()):
-        if all(other == pattern or _is_ignored(name, other, pattern) for name, other in patterns.items()):
-            return pattern
+    if pattern := select_series_pattern(patterns):
+        return pattern
     raise DetnewtonError(
         f"the names of the directories with a {marker} file, such as {', '.join(map(repr, sorted(patterns)[:3]))}, "
         "do not identify one series of snapshots and its order; set snapshot_pattern"
     )
 
 
-def _derive_snapshot_pattern(name: str) -> str | None:
+def select_series_pattern(patterns: dict[str, str | None]) -> str | None:
+    """`patterns` has each directory's own. Return None unless they form one series."""
+    for pattern in filter(None, patterns.values()):
+        if all(other == pattern or _is_ignored(name, other, pattern) for name, other in patterns.items()):
+            return pattern
+    return None
+
+
+def derive_snapshot_pattern(name: str) -> str | None:
     """A nested directory may be a shard with its own marker, unless its name is a time."""
     pattern = derive_pattern(name)
     if pattern is None or "/" not in name:
@@ -82,7 +91,7 @@ def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -
             examples = list(_iterate_marked_examples(location, marker, path)) if "%N" in mask else []
         yield from examples
         # The marker of a shard says nothing about the level of the snapshots, which an older directory may show.
-        if examples and (mask in shard_masks or examples == [path] or any(map(_derive_snapshot_pattern, examples))):
+        if examples and (mask in shard_masks or examples == [path] or any(map(derive_snapshot_pattern, examples))):
             found_masks.add(mask)
         elif examples:
             shard_masks.add(mask)

@@ -7,9 +7,7 @@ from collections.abc import Iterable
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
 from detnewton.data.snapshots import list_snapshots
-from detnewton.data.table_logs.roots import (
-    detect_table_format,
-)
+from detnewton.data.table_logs.roots import detect_table_format
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.listing import SLOW_LISTING_SECONDS
 

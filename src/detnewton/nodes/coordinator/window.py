@@ -11,9 +11,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation
 from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.table_logs.roots import (
-    open_table_log,
-)
+from detnewton.data.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.pattern_derivation import derive_pattern
@@ -115,6 +113,10 @@ def list_window(
                 'a whole partition, set snapshots.completion = "job-commit"'
             )
     elif config.trust_listing:
+        if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):
+            raise InputError(
+                f"snapshot {spec.snapshot!r} has no {marker} file (label_marker), so its labels are not final"
+            )
         newest = inspector.list_snapshot(spec.snapshot)
     elif not spec.manifest and is_unchanged(spec.snapshot):
         newest = cached_snapshots[spec.snapshot]
