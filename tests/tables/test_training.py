@@ -6,55 +6,29 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
-from pyiceberg.catalog import load_catalog
-from sklearn.linear_model import LogisticRegression
 
-from detnewton.cluster.training import open_trainer
-from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.deleted_rows import encode_deleted_rows
 from detnewton.data.listing import DataLocation
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.table_logs.roots import find_current_files
 from detnewton.data.tables import open_table
 from detnewton.errors import InputError
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.splits import FileEntry, FileMetadata, Split
 from detnewton.nodes.coordinator.discovery import find_newest_snapshot
-from detnewton.nodes.coordinator.listing import identify_files
-from detnewton.nodes.coordinator.window import list_window
-
-L2 = 1e-3
-
-
-def create_rows(hour, seed, row_count=3000):
-    random = np.random.default_rng(seed)
-    x, y = random.normal(size=(2, row_count))
-    labels = (random.logistic(size=row_count) < x - 0.5 * y).astype(np.int64)
-    return pa.table({"x": x, "y": y, "label": labels, "hour": np.full(row_count, hour)})
-
-
-def train_model(location, **settings):
-    with open_trainer(location, TrainingSettings(l2=L2, **settings), worker_count=2) as trainer:
-        return trainer.run_retrain().model
-
-
-def assert_optimum(model, rows):
-    solver = LogisticRegression(C=1 / (L2 * len(rows)), tol=1e-10, solver="newton-cholesky")
-    solver.fit(np.column_stack([rows[name] for name in model.feature_names]), rows["label"].to_numpy())
-    assert model.row_count == len(rows)
-    np.testing.assert_allclose(model.coefficients, solver.coef_[0], atol=1e-3)
-
-
-def list_files(root, snapshot, table_version=None):
-    spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings())
-    return identify_files(list_window(SnapshotSettings(root=str(root)), spec, table_version=table_version))
+from tests.support.tables import (
+    append_hours,
+    assert_optimum,
+    create_iceberg_table,
+    create_rows,
+    list_files,
+    train_model,
+)
 
 
 @pytest.fixture
 def delta_path(tmp_path):
-    for seed, hour in enumerate([1, 2, 2, 3]):
-        write_deltalake(tmp_path / "table", create_rows(hour, seed), partition_by=["hour"], mode="append")
-    return tmp_path / "table"
+    return append_hours(tmp_path / "table", [1, 2, 2, 3])
 
 
 def test_delta_window_omits_deleted_rows_and_has_a_partition_feature(delta_path):
@@ -85,10 +59,7 @@ def test_partition_is_complete_once_a_later_one_exists(delta_path):
 
 
 def test_iceberg_columns_are_matched_by_field_id(tmp_path):
-    catalog = load_catalog("test", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{tmp_path}")
-    catalog.create_namespace("ads")
-    table = catalog.create_table("ads.clicks", create_rows(1, 0).schema)
-    table.update_spec().add_identity("hour").commit()
+    table = create_iceberg_table(tmp_path)
     table.append(pa.concat_tables([create_rows(1, 0), create_rows(2, 1)]))
     for old_name, new_name in ("x", "z"), ("y", "x"), ("z", "y"):
         table.update_schema().rename_column(old_name, new_name).commit()
