@@ -76,6 +76,8 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     """False trains a candidate, which changes no channel until it is promoted."""
     manifest: Annotated[list[ManifestEntry], Meta(min_length=1, max_length=MAX_SHARD_COUNT)] | None = None
     """The snapshot's shards. If omitted, the coordinator derives them from the files or the configuration."""
+    files: Annotated[list[str], Meta(min_length=1, max_length=MAX_SHARD_COUNT)] | None = None
+    """The snapshot's Parquet files, relative to the root. `snapshot` is then only a name."""
     initial_model: Model | None = None
     """Replaces the published model as the warm start. It is not part of the retrain id."""
     baseline_version: Annotated[int, Meta(ge=0, le=MAX_VERSION)] | None = None

@@ -13,6 +13,7 @@ from detnewton.nodes.coordinator.listing import identify_files
 from detnewton.nodes.coordinator.window import list_window
 
 L2 = 1e-3
+CLUSTER_OPTIONS = "--workers", 2, "--l2", L2, "--set", "training.gate=false"
 
 
 def create_rows(hour, seed, row_count=3000):
@@ -57,3 +58,13 @@ def create_iceberg_table(directory):
     table = catalog.create_table("ads.clicks", create_rows(1, 0).schema)
     table.update_spec().add_identity("hour").commit()
     return table
+
+
+def wait_for_model(client, retrain_id):
+    status = client.wait_for_retrain(retrain_id, timeout_seconds=60)
+    assert status.state == "published", status.reason
+    return client.get_model(status.version)
+
+
+def run_retrain(client, snapshot, **fields):
+    return wait_for_model(client, client.submit_retrain(snapshot, **fields))

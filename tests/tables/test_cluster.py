@@ -8,26 +8,16 @@ from deltalake import DeltaTable, write_deltalake
 
 from detnewton.errors import InputError
 from tests.support.tables import (
-    L2,
+    CLUSTER_OPTIONS,
     append_hours,
     assert_optimum,
     create_iceberg_table,
     create_rows,
     read_delta_rows,
+    run_retrain,
+    wait_for_model,
 )
 from tests.support.waiting import wait_until
-
-OPTIONS = "--workers", 2, "--l2", L2, "--set", "training.gate=false"
-
-
-def wait_for_model(client, retrain_id):
-    status = client.wait_for_retrain(retrain_id, timeout_seconds=60)
-    assert status.state == "published", status.reason
-    return client.get_model(status.version)
-
-
-def run_retrain(client, snapshot, **fields):
-    return wait_for_model(client, client.submit_retrain(snapshot, **fields))
 
 
 @contextlib.contextmanager
@@ -49,7 +39,7 @@ def overwrite_hour(path, hour, seed):
 
 def test_a_new_leader_reads_the_recorded_version(tmp_path, start_cluster):
     path = append_hours(tmp_path / "table", [1, 1, 2, 2, 3])
-    cluster = start_cluster(path, *OPTIONS)
+    cluster = start_cluster(path, *CLUSTER_OPTIONS)
     with pause_retrain(cluster, "hour=2", window=2) as retrain_id:
         overwrite_hour(path, 2, 9)
         DeltaTable(path).optimize.compact()
@@ -65,7 +55,7 @@ def test_a_new_leader_reads_the_recorded_version(tmp_path, start_cluster):
 
 def test_vacuum_compaction_and_deletion(tmp_path, start_cluster):
     path = append_hours(tmp_path / "table", [1, 1, 2, 2, 3])
-    cluster = start_cluster(path, *OPTIONS, replica_count=1)
+    cluster = start_cluster(path, *CLUSTER_OPTIONS, replica_count=1)
     with pause_retrain(cluster, "hour=1") as retrain_id:
         DeltaTable(path).optimize.compact([("hour", "=", "1")])
         DeltaTable(path).vacuum(0, dry_run=False, enforce_retention_duration=False)
@@ -93,7 +83,9 @@ def test_a_schedule_waits_for_the_next_partition_of_a_catalog_table(tmp_path, st
         table.append(create_rows(hour, seed))
     (tmp_path / "empty").mkdir()
     root = 'snapshots.root="iceberg://test/ads.clicks"'
-    client = start_cluster(tmp_path / "empty", *OPTIONS, "--exclude", "hour", "--set", root, replica_count=1).client
+    client = start_cluster(
+        tmp_path / "empty", *CLUSTER_OPTIONS, "--exclude", "hour", "--set", root, replica_count=1
+    ).client
     client.set_schedule(enabled=True, interval_seconds=0.5, snapshot_pattern="hour=%N")
     first = client.wait_for_model(0, timeout_seconds=60)
     assert first.snapshot == "hour=1"

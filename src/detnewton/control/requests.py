@@ -39,7 +39,7 @@ def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
     if previous and previous.is_finished and is_repetition(state, previous, command):
         _confirm_publication(draft, previous, command.revision)
         return
-    if previous and previous.request.manifest != request.manifest:
+    if previous and previous.request.declared_content != request.declared_content:
         retrain = _replace_manifest(draft, retrain, previous, command.revision)
     if previous and not previous.is_finished:
         _merge_request(draft, retrain, previous, command)
@@ -135,12 +135,13 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
 
 
 def _compute_manifest_digest(request: TrainingRequest) -> str:
-    return compute_digest(encode_value(request.manifest))[:16]
+    return compute_digest(encode_value(request.declared_content))[:16]
 
 
 def _replace_manifest(draft: StateDraft, retrain: Retrain, previous: Retrain, revision: int | None) -> Retrain:
     if revision is not None or _compute_manifest_digest(retrain.request) in previous.replaced_manifests:
-        change = f"retrain {retrain.id} has been submitted with another manifest"
+        subject = "other files" if previous.request.files else "another manifest"
+        change = f"retrain {retrain.id} has been submitted with {subject}"
         draft.require_revision(revision, previous.request_revision, change)
     digests = *previous.replaced_manifests, _compute_manifest_digest(previous.request)
     return replace(retrain, replaced_manifests=digests[-_RECORDED_MANIFEST_COUNT:])
@@ -158,7 +159,7 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         allows_older=retrain.allows_older or unfinished.allows_older,
         allows_label_change=retrain.allows_label_change or unfinished.allows_label_change,
     )
-    has_new_manifest = retrain.request.manifest != unfinished.request.manifest
+    has_new_manifest = retrain.request.declared_content != unfinished.request.declared_content
     is_correction = isinstance(listing, FileSet) and files is not None and listing.digest != files.digest
     if isinstance(listing, FileSet) and attempt.verdicts:  # The request was listed without them.
         is_correction &= not listing.has_same_keys(files)

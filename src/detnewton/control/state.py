@@ -52,6 +52,8 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """Of the names in the snapshot's series."""
     priority: int = 0
     manifest: list[ManifestEntry] = []
+    files: tuple[str, ...] = ()
+    """Sorted paths, relative to the root. Empty unless the client has named them."""
     initial_model: Model | None = None
     baseline_version: int | None = None
     """Replaces the model in service for a candidate. 0 stands for no model."""
@@ -59,6 +61,11 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """Any one of these files completes the snapshot. The empty name stands for the rules of `[snapshots]`."""
     option_names: tuple[str, ...] = ()
     """The settings that the client gave."""
+
+    @property
+    def declared_content(self) -> object:
+        """A request has a manifest or `files`, but not both. Neither is part of the retrain's id."""
+        return self.files or self.manifest
 
     def compute_id(self) -> str:
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""

@@ -16,6 +16,7 @@ import xxhash
 
 from detnewton.data import cells
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.holdout import compute_row_keys
 from detnewton.data.roles import RoleReader
 from detnewton.data.segment_columns import join_segment_parts, read_segment_parts
 from detnewton.data.selection import select_span
@@ -29,7 +30,7 @@ from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.parquet.fields import SCRATCH_BYTES, STACK_SHAPE, Job
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
-from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.sampling import sample_keys, sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
@@ -100,6 +101,8 @@ class Segment:
     """In the split."""
     is_continued: bool = False
     """The next segment is a slice of the same span."""
+    holdout_columns: tuple[str, ...] = ()
+    """If there are any, their values choose the held-out rows, instead of `holdout_seed` and the row index."""
 
     @property
     def rows(self) -> range:
@@ -123,7 +126,11 @@ class Segment:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
-            is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            if self.holdout_columns and self.holdout_fraction:
+                keys = compute_row_keys(self.span, self.holdout_columns, self.span.row_count)
+                is_held_out = sample_keys(keys, self.holdout_fraction)
+            else:
+                is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
             return *roles, is_held_out & self.is_selected, self.is_selected
 
     def read_segment_parts(self, name: str) -> list[SegmentColumn]:

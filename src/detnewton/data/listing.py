@@ -136,7 +136,8 @@ def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> Data
     """Return the file of a catalog's `entry`, without listing anything."""
     if entry.metadata:
         return locate_table_file(str(location.root), entry)
-    [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
+    uris = {"/": str(location.root)} if entry.is_named else location.get_snapshot_uris(snapshot, entry.site)
+    [(prefix, uri)] = uris.items()
     file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version, entry.is_splittable)
     return structs.replace(file, change_time_ns=entry.change_time_ns)
 

@@ -1,22 +1,32 @@
 """Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import replace
+from datetime import datetime
 from functools import partial
 from urllib.parse import unquote
 
 import pyarrow as pa
+from msgspec import structs
 
 from detnewton.cell_text import fold_name
 from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import CsvDialect, DataSettings
-from detnewton.formats.splits import PartitionValue
+from detnewton.formats.splits import FileMetadata, PartitionValue
+from detnewton.row_filter.values import convert_to_datetime
 
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 _PARTITION_METADATA = {b"detnewton.partition": b""}
-_TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
+_TYPES = {
+    bool: pa.bool_(),
+    int: pa.int64(),
+    float: pa.float64(),
+    str: pa.string(),
+    type(None): pa.null(),
+    datetime: pa.timestamp("us", "UTC"),
+}
 
 
 def parse_partition_values(path: str) -> dict[str, PartitionValue]:
@@ -39,16 +49,30 @@ def list_unselected_keys(table: TableFile, settings: DataSettings) -> list[str]:
     return [field.name for field in table.schema if is_partition_field(field) and fold_name(field.name) not in names]
 
 
-def add_partition_columns(table: TableFile, values: Mapping[str, PartitionValue], dialect: CsvDialect) -> TableFile:
-    """Append a column for each key that `table` lacks. Text becomes a number if `dialect` uses the column as one."""
-    stored_names = set(map(fold_name, table.schema.names)) if values else set()
-    if not (constants := {key: value for key, value in values.items() if fold_name(key) not in stored_names}):
+def convert_partition_values(metadata: FileMetadata, dialect: CsvDialect) -> dict[str, PartitionValue | datetime]:
+    """Text becomes a number if `dialect` uses the column as one. A category or an id remains text."""
+    values: dict[str, PartitionValue | datetime] = dict(metadata.partition_values)
+    if not (values and isinstance(dialect, DataSettings)):
+        return values
+    discrete_names = _list_discrete_names(dialect)
+    names = filter(None, (dialect.label, dialect.weight, dialect.offset, *dialect.features))
+    numeric_names = set(map(fold_name, names)) - discrete_names | set(map(fold_name, dialect.bucket or ()))
+    text_names = discrete_names.union(map(fold_name, dialect.segments or ()))
+    for key, value in metadata.partition_values:
+        if fold_name(key) in numeric_names:
+            values[key] = _parse_number(key, value)
+        elif key in metadata.temporal_keys and value is not None and fold_name(key) not in text_names:
+            values[key] = convert_to_datetime(value)
+    return values
+
+
+def add_partition_columns(table: TableFile, metadata: FileMetadata | None, dialect: CsvDialect) -> TableFile:
+    """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
+    metadata = metadata or FileMetadata(tuple(parse_partition_values(table.path).items()))
+    stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
+    if not (values := tuple(item for item in metadata.partition_values if fold_name(item[0]) not in stored_names)):
         return table
-    if isinstance(dialect, DataSettings):
-        names = filter(None, (dialect.label, dialect.weight, dialect.offset, *dialect.features))
-        numeric_names = set(map(fold_name, names)) - _list_discrete_names(dialect)
-        numeric_names.update(map(fold_name, dialect.bucket or ()))
-        constants |= {key: _parse_number(key, constants[key]) for key in constants if fold_name(key) in numeric_names}
+    constants = convert_partition_values(structs.replace(metadata, partition_values=values), dialect)
     fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
 
@@ -56,7 +80,7 @@ def add_partition_columns(table: TableFile, values: Mapping[str, PartitionValue]
         stored_columns = span.read_columns([name for name in names if name not in constants])
         for name in names:
             if name in constants:
-                yield pa.chunked_array([pa.repeat(constants[name], span.row_count)])
+                yield pa.chunked_array([pa.repeat(pa.scalar(constants[name], schema.field(name).type), span.row_count)])
             else:
                 yield next(stored_columns)
 

@@ -23,7 +23,7 @@ from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.data.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.data.names import FileFormat
 from detnewton.data.parquet_pages import ParquetLayout, SpanPages
-from detnewton.data.partitions import add_partition_columns, parse_partition_values
+from detnewton.data.partitions import add_partition_columns
 from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.span_input import SpanInput
@@ -74,8 +74,7 @@ def open_table(
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
     table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
-    values = dict(file.metadata.partition_values) if file.metadata else parse_partition_values(table.path)
-    table = add_partition_columns(table, values, dialect)
+    table = add_partition_columns(table, file.metadata, dialect)
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):

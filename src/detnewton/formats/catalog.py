@@ -24,6 +24,8 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
     """The manifest's, by fingerprint."""
     table_version: str | None = None
     """Of a table's partition. A compaction then changes only `change_digests`."""
+    has_declared_files: bool = False
+    """A table's log or the request names the files, so no worker lists a directory."""
 
     @cached_property
     def has_shard_fingerprints(self) -> bool:

@@ -77,7 +77,7 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     negative_sampling_rate: Annotated[float, Meta(gt=0, le=1)] = 1.0
     """Share of non-clicks kept in the files. The loader subtracts its logarithm from every row's offset."""
     holdout_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
-    """Share of rows withheld from training for the release gate, chosen by a hash of the row index."""
+    """Share of rows withheld from training for the release gate, chosen by a hash of the row's index or values."""
     missing: Literal["indicator"] | None = None
     """With "indicator", a null or NaN cell becomes 0 and sets an indicator feature."""
     categorical: tuple[str, ...] = ()

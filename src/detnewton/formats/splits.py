@@ -26,6 +26,8 @@ class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=
     """From `encode_column_mapping`. Empty if the file's column names are the table's."""
     deleted_rows: bytes = b""
     """From `encode_deleted_rows`. Empty if there is none."""
+    temporal_keys: tuple[str, ...] = ()
+    """The partition keys that are columns of dates or times."""
 
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -35,7 +37,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     """The index of its snapshot in the window; 0 is the newest."""
     shard: str
     path: str
-    """Relative to the snapshot. With `metadata`: relative to the root, or an absolute path or URI."""
+    """Relative to the snapshot, unless `is_named`. With `metadata`: relative to the root, or absolute."""
     byte_count: int
     is_splittable: bool
     """A range of its rows can be read without reading the rows before it."""
@@ -49,6 +51,11 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     """The manifest's. For a file that the leader cannot list: its authority, once that is known."""
     metadata: FileMetadata | None = None
     """None for a file that was found by listing a directory."""
+
+    @property
+    def is_named(self) -> bool:
+        """Whether a request has named it. `path` is then a slash and its path relative to the root."""
+        return self.metadata is None and self.path.startswith("/")
 
     @property
     def identity(self) -> tuple[str, int, str, int]:

@@ -136,7 +136,7 @@ class RetrainMachine:
             number=planner.start_retrain(),
             attempt=start.attempt,
             change_digests=[c.change_digests if c.is_listed else {} for c in catalogs],
-            is_table=catalogs[0].table_version is not None,
+            has_declared_files=catalogs[0].has_declared_files,
             needs_feature_names=start.window.feature_names is None,
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,

@@ -61,7 +61,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Of the retrain. The workers' files may have been repaired since the previous one."""
     change_digests: list[dict[str, str]] = []
     """By age: `Catalog.change_digests`. A worker lists a snapshot for which they are empty."""
-    is_table: bool = False
+    has_declared_files: bool = False
     """The leader's entries alone describe the files, so no worker lists them."""
     needs_feature_names: bool = False
     report_seconds: float = PROGRESS_INTERVAL_SECONDS

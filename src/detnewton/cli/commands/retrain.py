@@ -59,6 +59,12 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         metavar="TIME",
         help="the order of a snapshot whose name states none: an integer, or ISO 8601 with a UTC offset",
     )
+    parser.add_argument(
+        "--files-from",
+        type=argparse.FileType(encoding="utf-8"),
+        metavar="FILE",
+        help="the snapshot's Parquet files, one path relative to the root on each line; - is standard input",
+    )
     add_training_options(parser)
     add_connection_options(parser)
     add_json_option(parser)
@@ -102,6 +108,9 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
     fields = get_given_options(arguments, TrainingSettings)
     if arguments.initial_model:
         fields["initial_model"] = Model.load(arguments.initial_model)
+    if arguments.files_from:
+        with arguments.files_from as source:
+            fields["files"] = list(filter(None, source.read().splitlines()))
     for name, default in (("publish", True), ("allow_older", False), ("allow_label_change", False)):
         if getattr(arguments, name) != default:
             fields[name] = not default

@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Iterator
+from datetime import date
 from functools import cached_property, lru_cache
 from typing import Any
 from urllib.parse import unquote
@@ -54,7 +55,9 @@ class DeltaLog(TableLog):
             path, row_count = unquote(action["path"]), action.get("num_records")
             values = tuple((key, _convert_value(action[f"partition.{key}"])) for key in self.partition_keys)
             deleted_count = action.get("deletion_vector.cardinality") or 0
-            metadata = FileMetadata(values, self._mapping, self._find_deleted_rows(path) if deleted_count else b"")
+            deleted_rows = self._find_deleted_rows(path) if deleted_count else b""
+            temporal_keys = tuple(key for key in self.partition_keys if isinstance(action[f"partition.{key}"], date))
+            metadata = FileMetadata(values, self._mapping, deleted_rows, temporal_keys)
             files.append(LoggedFile(path, action["size_bytes"], row_count and row_count - deleted_count, metadata))
         return files
 

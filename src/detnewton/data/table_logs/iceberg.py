@@ -44,6 +44,9 @@ class IcebergLog(TableLog):
         self._schema, self._specs = table.schema(), table.specs()
         self.partition_keys = [field.name for field in table.spec().fields]
         self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or ()))
+        self._temporal_keys = tuple(
+            field.name for field in self._schema.fields if str(field.field_type).startswith(("date", "timestamp"))
+        )
         self._manifests: dict[int, list[ManifestFile]] = {}
 
     def list_files(self, selection: Partition) -> list[LoggedFile]:
@@ -64,7 +67,9 @@ class IcebergLog(TableLog):
             deletes = index.for_data_file(entry.sequence_number or 0, file, file.partition)
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
             rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
-            metadata = FileMetadata(tuple(values.items()), self._mapping, encode_deleted_rows(rows))
+            metadata = FileMetadata(
+                tuple(values.items()), self._mapping, encode_deleted_rows(rows), self._temporal_keys
+            )
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
         return files
 

@@ -19,10 +19,15 @@ from detnewton.formats.splits import FileEntry
 CATALOG_PREFIX = "iceberg://"
 
 
+def is_metadata_uri(root: str) -> bool:
+    """Return whether `root` names an Iceberg table by its catalog or its metadata file, and not by its directory."""
+    return root.startswith(CATALOG_PREFIX) or root.partition("?")[0].endswith(".metadata.json")
+
+
 def detect_table_format(root: str | None) -> str | None:
     if root is None:
         return None
-    if root.startswith(CATALOG_PREFIX) or root.partition("?")[0].endswith(".metadata.json"):
+    if is_metadata_uri(root):
         return "iceberg"
     store, path = resolve_uri(root)
     # Credentials may be limited to the snapshots. The listing of a directory still refuses a table's files.

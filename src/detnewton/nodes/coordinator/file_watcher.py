@@ -227,7 +227,7 @@ class FileWatcher:
                 (names, unselected_names), byte_count = await asyncio.gather(
                     run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
                 )
-        if not names and spec.table_version:  # No worker lists a table's files.
+        if not names and listing.snapshots[0].catalog.has_declared_files:  # No worker lists them.
             names, unselected_names = await run_in_daemon_thread(read_feature_names)
         catalogs = [snapshot.catalog for snapshot in listing.snapshots]
         return Window(

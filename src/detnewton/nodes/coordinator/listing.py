@@ -79,7 +79,7 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, Verdict] = {})
         window_keys={
             name: compute_snapshot_key(snapshot.catalog, settings)
             for name, snapshot in listing.reusable_snapshots.items()
-            if snapshot is not newest
+            if name != newest.catalog.snapshot
         },
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
         suspended_sites=listing.spec.suspended_sites,
@@ -199,18 +199,8 @@ class WindowLister:
                 checked = [] if trusts_cache else [cached[name] for name in known_names if name in cached]
                 try:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
-                        arguments = (
-                            config,
-                            spec,
-                            marker,
-                            judge,
-                            cached,
-                            trusts_cache,
-                            markers,
-                            has_same_files,
-                            table_version,
-                        )
-                        list_files = partial(list_window, *arguments)
+                        arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
+                        list_files = partial(list_window, *arguments, table_version, request.files)
                         listing = await run_in_daemon_thread(
                             self.durations.measure_listing, spec, trusts_cache, list_files
                         )

@@ -123,7 +123,7 @@ def _get_inherited_settings(config: DeploymentConfig, request: TrainingRequest) 
 def describe_resubmission(config: DeploymentConfig, model: ModelRecord, retrain: Retrain) -> Action:
     """Return how to submit `retrain` again. There is no command unless it reproduces every option of the request."""
     request, repetition = retrain.request, Action("repeat the original request, with all its options.")
-    if request.manifest or request.initial_model:
+    if request.declared_content or request.initial_model:
         return repetition
     configured, name = _get_inherited_settings(config, request), request.snapshot.name
     arguments = [] if request.model == DEFAULT_MODEL else ["--model", request.model]

@@ -5,11 +5,13 @@ from itertools import takewhile
 from detnewton.api import SnapshotList
 from detnewton.data.listing import DataLocation
 from detnewton.data.names import validate_name
+from detnewton.data.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.snapshot_pattern import is_wrapping, parse_logical_time, validate_pattern
 from detnewton.nodes.coordinator.discovery import derive_snapshot_pattern, select_series_pattern
 from detnewton.nodes.coordinator.series import iterate_snapshots, list_child_paths, sort_by_numbers
+from detnewton.nodes.coordinator.table_window import iterate_partitions
 
 
 def list_snapshot_range(
@@ -18,6 +20,8 @@ def list_snapshot_range(
     """Return the snapshots from `first` to `last`, inclusive. Neither bound has to exist."""
     for name in (bounds := [name for name in (first, last) if name is not None]):
         validate_name("snapshot", name)
+    if (log := open_table_log(location.root)) and not (pattern or bounds):
+        raise InputError("the snapshots of a table need a first or a last name, or the pattern (--snapshot-pattern)")
     pattern = pattern or (derive_pattern(bounds[0]) if bounds else _derive_root_pattern(location))
     if pattern is None:
         raise InputError(
@@ -28,7 +32,8 @@ def list_snapshot_range(
     if is_wrapping(pattern):
         raise InputError(f"the names of the pattern {pattern!r} recur, so they have no order; list them (--snapshots)")
     first_time, last_time = (None if name is None else _parse_bound(pattern, name) for name in (first, last))
-    items = takewhile(lambda item: first_time is None or item[1] >= first_time, iterate_snapshots(location, pattern))
+    series = iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern)
+    items = takewhile(lambda item: first_time is None or item[1] >= first_time, series)
     return SnapshotList([name for name, time in items if last_time is None or time <= last_time][::-1], pattern)
 
 

@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, has_marker
 from detnewton.data.table_logs.base import TableLog, translate_log_errors
-from detnewton.data.table_logs.roots import CATALOG_PREFIX, list_table_entries
+from detnewton.data.table_logs.roots import is_metadata_uri, list_table_entries
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
@@ -13,7 +13,6 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern, parse_logical_time
 from detnewton.formats.splits import ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshots import FileListing, IncompleteSnapshotError, Snapshot
-from detnewton.row_filter.values import can_match_partition
 
 
 def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
@@ -36,11 +35,17 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
     yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
 
 
+def has_partition_marker(location: DataLocation, name: str, marker: str) -> bool:
+    """Only a root that is the table's directory can have one."""
+    root = str(location.root)
+    return not is_metadata_uri(root) and has_marker(DataLocation(root), name, marker)
+
+
 def is_partition_complete(log: TableLog, location: DataLocation, name: str, pattern: str, marker: str) -> bool:
     """A commit is atomic, but a stream adds to an hour in many commits, until it has begun the next hour."""
     if not marker or location.completion == "job-commit":
         return True
-    if not str(location.root).startswith(CATALOG_PREFIX) and has_marker(DataLocation(location.root), name, marker):
+    if has_partition_marker(location, name, marker):
         return True
     logical_time = parse_logical_time(pattern, name)
     return logical_time is not None and any(other > logical_time for _, other in iterate_partitions(log, pattern))
@@ -54,12 +59,8 @@ def resolve_partition(
     if not row_counts:
         raise IncompleteSnapshotError(f"snapshot {name!r} has no rows in version {log.version} of the table")
     entries = [entry for entry in row_counts if entry.site not in location.suspended_sites]
-    if row_filter := settings.row_filter:
-        entries = [
-            e for e in entries if e.metadata and can_match_partition(row_filter, dict(e.metadata.partition_values))
-        ]
     if not entries:
-        raise InputError(f"where, or the suspension of sites, excludes every partition of snapshot {name!r}")
+        raise InputError(f"every file of snapshot {name!r} belongs to a suspended site")
     shards = []
     for entry in entries:
         count = row_counts[entry]
@@ -77,9 +78,14 @@ def resolve_partition(
     catalog = Catalog(
         snapshot=name,
         shards=shards,
-        digest=compute_digest(encode_value((name, sorted(site_digests.items()))))[:32],
+        digest=compute_digest(
+            encode_value(
+                (name, sorted(site_digests.items()), entries[0].metadata and entries[0].metadata.column_mapping)
+            )
+        )[:32],
         site_digests=site_digests,
         change_digests=change_digests,
         table_version=log.version,
+        has_declared_files=True,
     )
     return Snapshot(catalog, FileListing(entries), b"", True, "")

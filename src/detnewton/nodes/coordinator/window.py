@@ -1,7 +1,7 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice, takewhile
 
@@ -17,13 +17,20 @@ from detnewton.formats.catalog import Catalog
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.nodes.coordinator.named_files import resolve_named_files
+from detnewton.nodes.coordinator.pruning import prune_snapshot
 from detnewton.nodes.coordinator.series import UnlistedHandler, is_persistent_error, iterate_cycle, iterate_snapshots
 from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
 )
-from detnewton.nodes.coordinator.table_window import is_partition_complete, iterate_partitions, resolve_partition
+from detnewton.nodes.coordinator.table_window import (
+    has_partition_marker,
+    is_partition_complete,
+    iterate_partitions,
+    resolve_partition,
+)
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.verdicts.ledger import Verdict
 
@@ -64,6 +71,7 @@ def list_window(
     other_markers: frozenset[str] = frozenset(),
     has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
     table_version: str | None = None,
+    named_paths: Sequence[str] = (),
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -85,6 +93,7 @@ def list_window(
         pattern,
         spec.suspended_sites,
     )
+    named = resolve_named_files(config, inspector.location, spec, named_paths) if named_paths else None
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
     if log := open_table_log(config.root, table_version):
@@ -98,6 +107,9 @@ def list_window(
 
     def resolve_snapshot(name: str) -> Snapshot:
         assert log is not None
+        if spec.settings.label_marker and not has_partition_marker(inspector.location, name, marker):
+            error_type = InputError if config.trust_listing else IncompleteSnapshotError
+            raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
         traces_compactions = not config.trust_listing
         return resolve_partition(log, inspector.location, name, spec.settings, traces_compactions=traces_compactions)
 
@@ -105,7 +117,9 @@ def list_window(
         cached = cached_snapshots.get(name)
         return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
 
-    if log:
+    if named:
+        newest = named
+    elif log:
         newest = resolve_snapshot(spec.snapshot)
         if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
             raise IncompleteSnapshotError(
@@ -123,8 +137,8 @@ def list_window(
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     # The absence of a marker means nothing if the writer does not write any.
-    trusts_older = window_size > 1 and config.trust_listing and not inspector.has_marker(spec.snapshot)
-    reusable = {} if spec.manifest or config.trust_listing else {spec.snapshot: newest}
+    trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
+    reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
 
     def inspect_older_snapshot(name: str) -> str | None:
@@ -167,9 +181,13 @@ def list_window(
             else:
                 skipped[name] = cause
 
+    def prune_files(snapshot: Snapshot) -> Snapshot:
+        """A request's manifest is the coverage denominator as a whole."""
+        return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
+
     return WindowListing(
         spec=spec,
-        snapshots=[newest, *older],
+        snapshots=list(map_in_threads(prune_files, [newest, *older], thread_count)),
         ages=ages,
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,

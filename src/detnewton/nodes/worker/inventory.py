@@ -99,10 +99,10 @@ class Storage:
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
-            if assignment.is_table and (self.is_private or self.identity.shard):
-                error = DataUnavailableError("a table needs pool workers without a data directory of their own")
+            if assignment.has_declared_files and (self.is_private or self.identity.shard):
+                error = InputError("a table or a request's files need workers without --shard and --data")
                 return SnapshotListing(Holding([], False, "none"), {}, error)
-            if assignment.is_table:
+            if assignment.has_declared_files:
                 return SnapshotListing()
             digests = assignment.change_digests[age] if assignment.change_digests else {}
             if is_shared and digests and not (age == 0 and assignment.needs_feature_names):

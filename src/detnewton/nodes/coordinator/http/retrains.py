@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import Counter
 
 from aiohttp import web
 
@@ -52,6 +53,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     body: RetrainRequest = call.body
     validate_name("snapshot", body.snapshot)
     _validate_manifest(body.manifest or [])
+    _validate_files(body.files or [])
     _validate_column_names(body)
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     model = term.state.get_model(body.model)
@@ -69,6 +71,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         pattern=pattern,
         priority=get_priority(body.model, body.publish),
         manifest=sorted(body.manifest or [], key=lambda entry: entry.shard),
+        files=tuple(sorted(body.files or ())),
         initial_model=body.initial_model,
         baseline_version=await _resolve_baseline_version(body, term),
         markers=("", *sorted({schedule.marker for schedule in schedules} - {"", SUCCESS_MARKER})),
@@ -77,7 +80,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     if (byte_count := len(encode_document(request))) > MAX_REQUEST_BYTES:
         raise ApiError(
             ErrorCode.TOO_LARGE,
-            f"the manifest, the settings and the initial model compress to {byte_count} bytes; "
+            f"the manifest or the files, the settings and the initial model compress to {byte_count} bytes; "
             f"the limit is {MAX_REQUEST_BYTES}",
         )
     command = SubmitRetrain(request, "", body.allow_older, body.allow_label_change, revision=call.query.revision)
@@ -100,6 +103,17 @@ def _validate_column_names(settings: TrainingSettings) -> None:
     for name in ("label", "weight", "offset"):
         if (byte_count := len((getattr(settings, name) or "").encode())) > MAX_COLUMN_NAME_BYTES:
             raise InputError(f"{name} must have at most {MAX_COLUMN_NAME_BYTES} bytes, got {byte_count}")
+
+
+def _validate_files(paths: list[str]) -> None:
+    for path, count in Counter(paths).items():
+        if count > 1:
+            raise InputError(f"files has {path!r} {count} times")
+        try:
+            for component in path.split("/"):
+                validate_name("file", component)
+        except InputError as error:
+            raise InputError(f"files has {path[:240]!r}, expected a path relative to the root: {error}") from None
 
 
 def _validate_manifest(manifest: list[ManifestEntry]) -> None:
