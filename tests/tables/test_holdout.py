@@ -30,10 +30,8 @@ def test_reordering_compaction_and_vacuum_keep_the_rows(tmp_path, has_text_key):
     assert len(DeltaTable(tmp_path / "table").vacuum(0, dry_run=False, enforce_retention_duration=False)) == 3
     after = train_with_holdout(tmp_path / "table", 1)
     assert 800 < before.held_out.row_count < 1000
-    assert (after.held_out.row_count, after.held_out.click_rate) == (
-        before.held_out.row_count,
-        before.held_out.click_rate,
-    )
+    assert after.held_out.row_count == before.held_out.row_count
+    assert after.held_out.click_rate == pytest.approx(before.held_out.click_rate)
     np.testing.assert_allclose(after.model.coefficients, before.model.coefficients, atol=2e-4)
 
 

@@ -1,0 +1,125 @@
+"""Deleted rows, renamed columns and object stores. The libraries cannot write some of these, so the tests do."""
+
+import json
+import struct
+import uuid
+import zlib
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from moto.server import ThreadedMotoServer
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+from pyroaring import BitMap64
+
+from detnewton.errors import InputError
+from tests.support.object_store import BUCKET, HOST, create_client, format_uri
+from tests.support.tables import (
+    append_hours,
+    assert_optimum,
+    create_iceberg_table,
+    create_rows,
+    list_files,
+    train_model,
+)
+
+ROWS = create_rows(1, 0)
+DELETED_ROWS = np.flatnonzero(ROWS["label"].to_numpy())[::2]
+REMAINING_ROWS = ROWS.take(np.delete(np.arange(len(ROWS)), DELETED_ROWS))
+
+
+def write_delta_table(path, configuration):
+    """Return the actions of the first commit, by kind."""
+    write_deltalake(path, ROWS, partition_by=["hour"], configuration=configuration)
+    lines = (path / f"_delta_log/{0:020d}.json").read_text().splitlines()
+    return {kind: action for line in lines for kind, action in json.loads(line).items()}
+
+
+def write_second_commit(path, *actions):
+    (path / f"_delta_log/{1:020d}.json").write_text("\n".join(map(json.dumps, actions)))
+
+
+def test_delta_deletion_vector(tmp_path):
+    added = write_delta_table(path := tmp_path / "table", {"delta.enableDeletionVectors": "true"})["add"]
+    bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
+    vector_path = path / f"deletion_vector_{uuid.UUID(int=1)}.bin"
+    vector_path.write_bytes(struct.pack(">bi", 1, len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap)))
+    vector = {"storageType": "p", "pathOrInlineDv": vector_path.as_uri(), "offset": 1, "sizeInBytes": len(bitmap)}
+    vector["cardinality"] = len(DELETED_ROWS)
+    original = list_files(path, "hour=1")
+    removed = {"path": added["path"], "dataChange": True}
+    write_second_commit(path, {"remove": removed}, {"add": added | {"deletionVector": vector}})
+    assert list_files(path, "hour=1").snapshot_key != original.snapshot_key
+    assert_optimum(train_model(path), REMAINING_ROWS)
+
+
+@pytest.mark.parametrize("mode", ["name", "id"])
+def test_delta_columns_exchange_their_names(tmp_path, mode):
+    metadata = write_delta_table(path := tmp_path / "table", {"delta.columnMapping.mode": mode})["metaData"]
+    schema, original = json.loads(metadata["schemaString"]), list_files(path, "hour=1")
+    schema["fields"][0]["name"], schema["fields"][1]["name"] = "y", "x"
+    write_second_commit(path, {"metaData": metadata | {"schemaString": json.dumps(schema)}})
+    assert list_files(path, "hour=1").digest != original.digest
+    assert_optimum(train_model(path / "hour=1"), ROWS.rename_columns(["y", "x", "label", "hour"]))
+
+
+def add_delete_file(table, path, content):
+    [task] = table.scan().plan_files()
+    pq.write_table(pa.table({"file_path": [task.file.file_path] * len(DELETED_ROWS), "pos": DELETED_ROWS}), path)
+    file = DataFile.from_args(
+        content=content,
+        file_path=path.as_uri(),
+        file_format=FileFormat.PARQUET,
+        partition=Record(1),
+        record_count=len(DELETED_ROWS),
+        file_size_in_bytes=path.stat().st_size,
+    )
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as snapshot:
+        snapshot.append_data_file(file)
+
+
+def test_iceberg_position_deletes_apply_and_equality_deletes_are_refused(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    add_delete_file(table, tmp_path / "positions.parquet", DataFileContent.POSITION_DELETES)
+    assert_optimum(train_model(table.metadata_location, exclude=("hour",)), REMAINING_ROWS)
+    add_delete_file(table, tmp_path / "values.parquet", DataFileContent.EQUALITY_DELETES)
+    with pytest.raises(InputError, match=r"values\.parquet has equality deletes"):
+        train_model(table.metadata_location)
+
+
+def test_only_an_iceberg_replace_operation_is_a_compaction(tmp_path):
+    table = create_iceberg_table(tmp_path)
+    for rows in ROWS[:1000], ROWS[1000:]:
+        table.append(rows)
+    original = list_files(table.metadata_location, "hour=1")
+    files = [task.file for task in table.scan().plan_files()]
+    table.append(ROWS)
+    [merged] = (task.file for task in table.scan().plan_files() if task.file.record_count == len(ROWS))
+    table.manage_snapshots().rollback_to_snapshot(int(original.table_version)).commit()
+    with table.transaction() as transaction, transaction.update_snapshot().overwrite() as snapshot:
+        snapshot.append_data_file(merged)
+        for file in files:
+            snapshot.delete_data_file(file)
+    assert list_files(table.metadata_location, "hour=1").snapshot_key != original.snapshot_key
+    path = Path(table.metadata_location.removeprefix("file://"))
+    path.write_text(path.read_text().replace('"overwrite"', '"replace"'))
+    compacted = list_files(table.metadata_location, "hour=1")
+    assert (compacted.file_count, compacted.digest) == (1, original.digest)
+
+
+def test_delta_table_in_an_object_store(tmp_path):
+    (server := ThreadedMotoServer(HOST, 0, verbose=False)).start()
+    try:
+        client = create_client(port := server.get_host_and_port()[1])
+        client.create_bucket(Bucket=BUCKET)
+        for path in filter(Path.is_file, append_hours(tmp_path / "table", [1, 2]).rglob("*")):
+            client.upload_file(str(path), BUCKET, str(path.relative_to(tmp_path)))
+        assert_optimum(train_model(format_uri(port, "table/hour=2")), create_rows(2, 1))
+        assert list_files(format_uri(port, "table"), "hour=1").table_version == "1"
+    finally:
+        server.stop()
