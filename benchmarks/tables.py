@@ -67,14 +67,21 @@ def iterate_hours(hour_count, file_count):
 def write_delta_log(directory, hour_count, file_count):
     """Yield the root before and after the last hour's commit. The checkpoint is 10 commits old."""
     DeltaTable.create(directory, SCHEMA, partition_by=["dt", "hour"])
-    bounds = {key: dict.fromkeys(NAMES, value) for key, value in (("minValues", -4.123), ("maxValues", 4.123))}
-    fields = {"size": 10**8, "modificationTime": 0, "dataChange": True}
-    fields["stats"] = json.dumps({"numRecords": 10**6, **bounds, "nullCount": dict.fromkeys(NAMES, 0)})
+    generator = np.random.default_rng(0)
+
+    def format_action(path, values):
+        bounds = {
+            key: dict(zip(NAMES, generator.normal(size=32).round(6).tolist(), strict=True))
+            for key in ("minValues", "maxValues")
+        }
+        statistics = json.dumps({"numRecords": 10**6, **bounds, "nullCount": dict.fromkeys(NAMES, 0)})
+        fields = {"path": path, "size": 10**8, "modificationTime": 0, "dataChange": True, "stats": statistics}
+        return json.dumps({"add": fields | {"partitionValues": {key: str(value) for key, value in values.items()}}})
+
     for version, (values, paths) in enumerate(iterate_hours(hour_count, file_count), 1):
-        fields["partitionValues"] = {key: str(value) for key, value in values.items()}
-        lines = (json.dumps({"add": {"path": path, **fields}}) for path in paths)
+        lines = (format_action(path, values) for path in paths)
         (directory / f"_delta_log/{version:020d}.json").write_text("\n".join(lines))
-        if version % 100 == 0 or version == hour_count - 10:
+        if version == hour_count - 10:
             DeltaTable(directory).create_checkpoint()
         if version >= hour_count - 1:
             yield str(directory)

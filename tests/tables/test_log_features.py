@@ -1,21 +1,25 @@
 """Deleted rows, renamed columns and object stores. The libraries cannot write some of these, so the tests do."""
 
 import json
+import string
 import struct
 import uuid
 import zlib
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from moto.server import ThreadedMotoServer
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyroaring import BitMap64
 
+from detnewton.data.table_logs.delta_actions import _recent_versions
+from detnewton.data.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from tests.support.object_store import BUCKET, HOST, create_client, format_uri
 from tests.support.tables import (
@@ -43,17 +47,31 @@ def write_second_commit(path, *actions):
     (path / f"_delta_log/{1:020d}.json").write_text("\n".join(map(json.dumps, actions)))
 
 
-def test_delta_deletion_vector(tmp_path):
+def encode_z85(content):
+    digits = string.digits + string.ascii_letters + ".-:+=^!/*?&<>()[]{}@%$#"
+    words = np.frombuffer(content + bytes(-len(content) % 4), ">u4").tolist()
+    return "".join(digits[word // 85**power % 85] for word in words for power in range(4, -1, -1))
+
+
+@pytest.mark.parametrize("storage_type", ["p", "u", "i"])
+def test_delta_deletion_vector(tmp_path, storage_type):
     added = write_delta_table(path := tmp_path / "table", {"delta.enableDeletionVectors": "true"})["add"]
     bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
-    vector_path = path / f"deletion_vector_{uuid.UUID(int=1)}.bin"
+    (path / "ab").mkdir()
+    vector_path = path / f"ab/deletion_vector_{(vector_id := uuid.UUID(int=3**80))}.bin"
     vector_path.write_bytes(struct.pack(">bi", 1, len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap)))
-    vector = {"storageType": "p", "pathOrInlineDv": vector_path.as_uri(), "offset": 1, "sizeInBytes": len(bitmap)}
-    vector["cardinality"] = len(DELETED_ROWS)
+    text = {"p": vector_path.as_uri(), "u": "ab" + encode_z85(vector_id.bytes), "i": encode_z85(bitmap)}[storage_type]
+    vector = {"storageType": storage_type, "pathOrInlineDv": text, "sizeInBytes": len(bitmap)}
+    vector |= {"cardinality": len(DELETED_ROWS), "offset": None if storage_type == "i" else 1}
     original = list_files(path, "hour=1")
     removed = {"path": added["path"], "dataChange": True}
     write_second_commit(path, {"remove": removed}, {"add": added | {"deletionVector": vector}})
     assert list_files(path, "hour=1").snapshot_key != original.snapshot_key
+    [mask] = pa.table(DeltaTable(path).deletion_vectors())["selection_vector"].to_pylist()
+    assert ROWS.filter(mask) == REMAINING_ROWS
+    if storage_type == "u":
+        DeltaTable(path).create_checkpoint()
+        _recent_versions.clear()
     assert_optimum(train_model(path), REMAINING_ROWS)
 
 
@@ -123,3 +141,34 @@ def test_delta_table_in_an_object_store(tmp_path):
         assert list_files(format_uri(port, "table"), "hour=1").table_version == "1"
     finally:
         server.stop()
+
+
+@pytest.mark.parametrize("layout", ["single", "parts", "sidecars"])
+def test_delta_checkpoints_give_the_files_of_the_library(tmp_path, layout):
+    path, log = tmp_path / "table", tmp_path / "table/_delta_log"
+    for seed, name in enumerate(["a b", "50%/c=d", None, "a b"]):
+        rows = create_rows(seed, seed, 10 + seed).append_column("name", pa.array([name] * (10 + seed), pa.string()))
+        write_deltalake(path, rows, partition_by=["name", "hour"], mode="append")
+    DeltaTable(path).delete("hour = 0")
+    DeltaTable(path).create_checkpoint()
+    DeltaTable(path).delete("hour = 1 and x > 0")
+    expected = pa.table(DeltaTable(path).get_add_actions(flatten=True)).to_pylist()
+    actions = pq.read_table(checkpoint := log / f"{4:020d}.checkpoint.parquet")
+    (log / "_last_checkpoint").write_text(json.dumps({"version": 4, "size": len(actions)}))
+    for version in range(4):
+        (log / f"{version:020d}.json").unlink()
+    table = open_table_log(str(path))
+    if layout == "parts":
+        for index, part in (1, actions[:2]), (2, actions[2:]):
+            pq.write_table(part, log / f"{4:020d}.checkpoint.{index:010d}.{2:010d}.parquet")
+        pq.write_table(actions[:0], log / f"{5:020d}.checkpoint.{1:010d}.{2:010d}.parquet")  # Incomplete.
+        checkpoint.unlink()
+    elif layout == "sidecars":
+        (log / "_sidecars").mkdir()
+        checkpoint.rename(log / "_sidecars/a.parquet")
+        (log / f"{4:020d}.checkpoint.{uuid.UUID(int=1)}.json").write_text('{"sidecar": {"path": "a.parquet"}}\n')
+    files = sorted(table.list_files({}))
+    assert [(*file[:3], dict(file.metadata.partition_values)["name"]) for file in files] == sorted(
+        (unquote(item["path"]), item["size_bytes"], item["num_records"], item["partition.name"]) for item in expected
+    )
+    assert [(path / file.path).exists() for file in files] == [True] * 3

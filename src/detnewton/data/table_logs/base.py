@@ -1,12 +1,16 @@
 """One version of a table, and the snapshot names that select its partitions."""
 
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import NamedTuple
+from urllib.parse import quote
 
+from detnewton.data.data_file import FileStore
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.partitions import parse_partition_values
+from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 
@@ -62,6 +66,22 @@ def matches_partition(values: Partition, selection: Partition) -> bool:
         return value == text or (isinstance(value, int | float) and str(value).zfill(len(str(text))) == text)
 
     return all(is_equal(values[key], text) for key, text in selection.items())
+
+
+def resolve_logged_path(root: str, path: str) -> tuple[FileStore, str]:
+    """No request is sent. A file in the bucket of `root` is read with the options of that URI."""
+    path = re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", path))
+    scheme, separator, key = path.partition("://")
+    if path.startswith("/"):
+        store, path = resolve_uri(path)
+    elif not separator:
+        store, directory = resolve_uri(root)
+        path = f"{directory}/{path}"
+    elif root.startswith(f"{scheme}://") and resolve_uri(root)[1].split("/")[0] == key.split("/")[0]:
+        store, path = resolve_uri(root)[0], key
+    else:
+        store, path = resolve_uri(f"{scheme}://{quote(key, '/@:')}")
+    return store, path
 
 
 @contextmanager

@@ -1,22 +1,27 @@
-"""Delta Lake tables, through `deltalake`."""
+"""Delta Lake tables. `deltalake` gives the version, the protocol and the schema."""
 
+import base64
 import json
-import re
+import struct
+import uuid
+import zlib
 from collections.abc import Iterator
-from datetime import date
 from functools import cached_property, lru_cache
 from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from deltalake import DeltaTable
+from pyroaring import BitMap64
 
 from detnewton.data.column_mapping import MappedColumn, encode_column_mapping
-from detnewton.data.data_file import FileStore
 from detnewton.data.deleted_rows import encode_deleted_rows
+from detnewton.data.errors import DataUnavailableError
 from detnewton.data.stores import resolve_uri
-from detnewton.data.table_logs.base import LoggedFile, Partition, TableLog, matches_partition
+from detnewton.data.table_logs.base import LoggedFile, Partition, TableLog, matches_partition, resolve_logged_path
+from detnewton.data.table_logs.delta_actions import DeltaDirectory, list_live_files
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 
@@ -24,53 +29,56 @@ _READER_FEATURES = {
     *("columnMapping", "deletionVectors", "timestampNtz", "typeWidening"),
     *("v2Checkpoint", "vacuumProtocolCheck", "variantType"),
 }
-_FILE_ACTION = re.compile(rb'\s*\{\s*"(add|remove)"')
+_VALUE_PARSERS: dict[str, Any] = {
+    **dict.fromkeys(("byte", "short", "integer", "long"), int),
+    **dict.fromkeys(("float", "double"), float),
+    "boolean": "true".__eq__,
+}
+_Z85_TO_BASE85 = str.maketrans(
+    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#",
+    "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~",
+)
+_BITMAP_MAGIC = struct.pack("<i", 1681511377)
 
 
 class DeltaLog(TableLog):
     def __init__(self, root: str, version: str | None) -> None:
-        self._store, self._path = resolve_uri(root)
-        uri = self._path if self._store.is_local else f"{root.partition(':')[0]}://{self._path}"
-        options = self._store.get_client_options()
-        self._table = DeltaTable(uri, None if version is None else int(version), options or None)
-        if features := set(self._table.protocol().reader_features or ()) - _READER_FEATURES:
+        store, path = resolve_uri(root)
+        uri = path if store.is_local else f"{root.partition(':')[0]}://{path}"
+        table = DeltaTable(uri, None if version is None else int(version), store.get_client_options() or None)
+        if features := set(table.protocol().reader_features or ()) - _READER_FEATURES:
             raise InputError(f"the Delta table needs the unsupported reader features {sorted(features)}")
-        metadata = self._table.metadata()
-        self.version, self.partition_keys, self._id = (
-            str(self._table.version()),
-            metadata.partition_columns,
-            metadata.id,
-        )
-        self._mapping = b""
-        if metadata.configuration.get("delta.columnMapping.mode", "none") != "none":
-            self._mapping = encode_column_mapping(_map_columns(json.loads(self._table.schema().to_json())))
-        actions = pa.table(self._table.get_add_actions(flatten=True))
-        names = {"path", "size_bytes", "num_records", "deletion_vector.cardinality"}
-        names.update(f"partition.{key}" for key in self.partition_keys)
-        self._actions = actions.select([name for name in actions.column_names if name in names])
+        metadata, schema = table.metadata(), json.loads(table.schema().to_json())
+        self.version, self.partition_keys = str(table.version()), metadata.partition_columns
+        is_mapped = metadata.configuration.get("delta.columnMapping.mode", "none") != "none"
+        columns = list(_map_columns(schema)) if is_mapped else []
+        self._root, self._mapping = root, encode_column_mapping(columns) if is_mapped else b""
+        stored_names = {column.name: column.stored_names[0] for column in columns}
+        stored_keys = tuple(stored_names.get(key, key) for key in self.partition_keys)
+        self._types = {field["name"]: field["type"] for field in schema["fields"]}
+        self._log = DeltaDirectory(store, f"{path}/_delta_log", str(metadata.id), stored_keys)
 
     def list_files(self, selection: Partition) -> list[LoggedFile]:
         files = []
-        for action in self._select_actions(selection).to_pylist():
-            path, row_count = unquote(action["path"]), action.get("num_records")
-            values = tuple((key, _convert_value(action[f"partition.{key}"])) for key in self.partition_keys)
-            deleted_count = action.get("deletion_vector.cardinality") or 0
-            deleted_rows = self._find_deleted_rows(path) if deleted_count else b""
-            temporal_keys = tuple(key for key in self.partition_keys if isinstance(action[f"partition.{key}"], date))
-            metadata = FileMetadata(values, self._mapping, deleted_rows, temporal_keys)
-            files.append(LoggedFile(path, action["size_bytes"], row_count and row_count - deleted_count, metadata))
+        temporal_keys = tuple(key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp")))
+        for file in self._select_files(selection).to_pylist():
+            values = tuple((key, self._parse_value(key, file[f"partition.{key}"])) for key in self.partition_keys)
+            rows = self._read_deletion_vector(file["deletion_vector"]) if file["deletion_vector"] else np.empty(0)
+            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), temporal_keys)
+            files.append(
+                LoggedFile(file["path"], file["size"], file["row_count"] and file["row_count"] - len(rows), metadata)
+            )
         return files
 
     def list_values(self, key: str, selection: Partition) -> set[PartitionValue]:
-        actions = self._select_actions(selection)
-        return set(map(_convert_value, actions[f"partition.{key}"].unique().to_pylist() if len(actions) else ()))
+        texts = self._select_files(selection)[f"partition.{key}"].unique().to_pylist()
+        return {self._parse_value(key, text) for text in texts}
 
     def list_original_paths(self, selection: Partition) -> set[str]:
-        actions = self._select_actions(selection).to_pylist()
-        pending = {_identify_file(item["path"], item.get("deletion_vector.cardinality")) for item in actions}
-        original: set[str] = set()
+        files = self._select_files(selection).to_pylist()
+        pending, original = {_identify_file(file["path"], file["deletion_vector"]) for file in files}, set[str]()
         for version in range(int(self.version), -1, -1):
-            if not pending or (commit := _read_commit(self._store, self._path, self._id, version)) is None:
+            if not pending or (commit := _read_replacements(self._log, version)) is None:
                 break
             for name in pending & commit.keys():
                 pending.remove(name)
@@ -78,34 +86,46 @@ class DeltaLog(TableLog):
                 original.update(() if commit[name] else [name])
         return original | pending
 
-    def _select_actions(self, selection: Partition) -> pa.Table:
-        import pyarrow.compute as pc
-
-        actions = self._actions
-        for key, text in selection.items() if len(actions) else ():
-            values = (column := actions[f"partition.{key}"]).unique()
-            matches = [matches_partition({key: _convert_value(value)}, {key: text}) for value in values.to_pylist()]
-            selected = values.slice(matches.index(True), 1) if any(matches) else values.slice(0, 0)
-            actions = actions.filter(pc.is_in(column, selected))
-        return actions
-
-    def _find_deleted_rows(self, path: str) -> bytes:
-        [content] = (item for uri, item in self._deletion_vectors[path.rpartition("/")[2]] if uri.endswith(path))
-        return content
-
     @cached_property
-    def _deletion_vectors(self) -> dict[str, list[tuple[str, bytes]]]:
-        """By file name: the URI and the deleted rows."""
-        vectors: dict[str, list[tuple[str, bytes]]] = {}
-        for batch in pa.RecordBatchReader.from_stream(self._table.deletion_vectors()):
-            for uri, mask in zip(map(unquote, batch["filepath"].to_pylist()), batch["selection_vector"], strict=True):
-                content = encode_deleted_rows(np.flatnonzero(~mask.values.to_numpy(zero_copy_only=False)))
-                vectors.setdefault(uri.rpartition("/")[2], []).append((uri, content))
-        return vectors
+    def _files(self) -> pa.Table:
+        files = list_live_files(self._log, int(self.version))
+        names = zip(self._log.stored_keys, self.partition_keys, strict=True)
+        return files.rename_columns({f"partition.{stored}": f"partition.{key}" for stored, key in names})
+
+    def _select_files(self, selection: Partition) -> pa.Table:
+        files = self._files
+        for key, expected in selection.items():
+            texts = (column := files[f"partition.{key}"]).unique().to_pylist()
+            texts = [text for text in texts if matches_partition({key: self._parse_value(key, text)}, {key: expected})]
+            files = files.filter(pc.is_in(column, pa.array(texts, pa.string())))
+        return files
+
+    def _parse_value(self, key: str, text: str | None) -> PartitionValue:
+        return _VALUE_PARSERS.get(self._types[key], str)(text) if text else None
+
+    def _read_deletion_vector(self, vector: dict[str, Any]) -> np.ndarray:
+        """Return the deleted rows. `deltalake` can only read the vectors of the whole table at once."""
+        text = vector["pathOrInlineDv"]
+        if vector["storageType"] == "i":
+            content = _decode_z85(text)
+        else:
+            if vector["storageType"] == "u":
+                text = f"{text[:-20]}/deletion_vector_{uuid.UUID(bytes=_decode_z85(text[-20:]))}.bin".lstrip("/")
+            store, path = resolve_logged_path(self._root, unquote(text))
+            if (file := store.find_file(path)) is None:
+                raise DataUnavailableError(f"the deletion vector {path} does not exist")
+            with file.open_metadata_input() as source:
+                source.seek(vector["offset"] or 1)
+                content = source.read(int.from_bytes(source.read(4)))
+                if int.from_bytes(source.read(4)) != zlib.crc32(content):
+                    raise InputError(f"the deletion vector {path} does not match its checksum")
+        if not content.startswith(_BITMAP_MAGIC):
+            raise InputError(f"the deletion vector {text[:200]!r} is no portable Roaring bitmap")
+        return np.array(BitMap64.deserialize(content[4:]).to_array(), np.int64)
 
 
-def _convert_value(value: object) -> PartitionValue:
-    return value if isinstance(value, bool | int | float | None) else str(value)
+def _decode_z85(text: str) -> bytes:
+    return base64.b85decode(text.translate(_Z85_TO_BASE85))
 
 
 def _map_columns(data_type: Any) -> Iterator[MappedColumn]:
@@ -114,25 +134,23 @@ def _map_columns(data_type: Any) -> Iterator[MappedColumn]:
         yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"])))
 
 
-def _identify_file(path: str, deleted_count: int | None) -> str:
-    return f"{unquote(path)} {deleted_count or 0}"
+def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:
+    return f"{path} {deletion_vector['cardinality'] if deletion_vector else 0}"
 
 
 @lru_cache(maxsize=4096)
-def _read_commit(store: FileStore, root: str, _table_id: str, version: int) -> dict[str, list[str]] | None:
+def _read_replacements(log: DeltaDirectory, version: int) -> dict[str, list[str]] | None:
     """Return each added file, with those of its partition that a compaction replaced. None if the commit expired."""
-    if (file := store.find_file(f"{root}/_delta_log/{version:020d}.json")) is None:
+    if (actions := log.read_commit(version)) is None:
         return None
     added: dict[str, list[str]] = {}
-    removed: dict[str, list[str]] = {}
-    with file.open_input() as source:
-        lines = source.read().splitlines()
-    for line in filter(_FILE_ACTION.match, lines):
-        kind, action = next(iter(json.loads(line).items()))
-        name = _identify_file(action["path"], (action.get("deletionVector") or {}).get("cardinality"))
-        replaced = removed.setdefault(json.dumps(action.get("partitionValues") or {}, sort_keys=True), [])
-        if kind == "add":
-            added[name] = [] if action["dataChange"] else replaced
-        elif not action["dataChange"]:
-            replaced.append(name)
+    removed: dict[frozenset[object], list[str]] = {}
+    for action in actions:
+        if file := action.add or action.remove:
+            name = _identify_file(unquote(file.path), file.deletion_vector)
+            replaced = removed.setdefault(frozenset((file.partition_values or {}).items()), [])
+            if action.add:
+                added[name] = [] if file.data_change else replaced
+            elif not file.data_change:
+                replaced.append(name)
     return added

@@ -1,8 +1,7 @@
 """Recognizes a root that is a table, and resolves its snapshots into entries. Every function blocks."""
 
-import re
 from contextlib import suppress
-from urllib.parse import quote, unquote
+from urllib.parse import unquote
 
 import xxhash
 
@@ -11,7 +10,7 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import find_files
 from detnewton.data.stores import URI_SCHEME, resolve_uri
-from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, translate_log_errors
+from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, resolve_logged_path, translate_log_errors
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import FileEntry
@@ -82,18 +81,7 @@ def list_table_entries(log: TableLog, snapshot: str, site_key: str | None = None
 
 
 def locate_table_file(root: str, entry: FileEntry) -> DataFile:
-    """No request is sent. A file in the bucket of `root` is read with the options of that URI."""
-    path = re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", entry.path))
-    scheme, separator, key = path.partition("://")
-    if path.startswith("/"):
-        store, path = resolve_uri(path)
-    elif not separator:
-        store, directory = resolve_uri(root)
-        path = f"{directory}/{path}"
-    elif root.startswith(f"{scheme}://") and resolve_uri(root)[1].split("/")[0] == key.split("/")[0]:
-        store, path = resolve_uri(root)[0], key
-    else:
-        store, path = resolve_uri(f"{scheme}://{quote(key, '/@:')}")
+    store, path = resolve_logged_path(root, entry.path)
     return DataFile(store, path, entry.byte_count, None, FileFormat.PARQUET, entry.version, metadata=entry.metadata)
 
 
