@@ -35,8 +35,8 @@ def assert_optimum(model, rows):
     np.testing.assert_allclose(model.coefficients, solver.coef_[0], atol=1e-3)
 
 
-def list_files(root, snapshot, table_version=None):
-    spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings())
+def list_files(root, snapshot, table_version=None, **settings):
+    spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(**settings))
     return identify_files(list_window(SnapshotSettings(root=str(root)), spec, table_version=table_version))
 
 

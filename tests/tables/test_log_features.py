@@ -18,9 +18,13 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyroaring import BitMap64
 
+from detnewton.data.deleted_rows import encode_deleted_rows
+from detnewton.data.partitions import create_partition_filter
 from detnewton.data.table_logs.delta_actions import _recent_versions
-from detnewton.data.table_logs.roots import open_table_log
+from detnewton.data.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import InputError
+from detnewton.formats.settings import TrainingSettings
+from tests.support.emulators import run_azure_emulator
 from tests.support.object_store import BUCKET, HOST, create_client, format_uri
 from tests.support.tables import (
     append_hours,
@@ -87,11 +91,12 @@ def test_delta_columns_exchange_their_names(tmp_path, mode):
 
 def add_delete_file(table, path, content):
     [task] = table.scan().plan_files()
-    pq.write_table(pa.table({"file_path": [task.file.file_path] * len(DELETED_ROWS), "pos": DELETED_ROWS}), path)
+    if path.suffix == ".parquet":
+        pq.write_table(pa.table({"file_path": [task.file.file_path] * len(DELETED_ROWS), "pos": DELETED_ROWS}), path)
     file = DataFile.from_args(
         content=content,
         file_path=path.as_uri(),
-        file_format=FileFormat.PARQUET,
+        file_format=FileFormat[path.suffix[1:].upper()],
         partition=Record(1),
         record_count=len(DELETED_ROWS),
         file_size_in_bytes=path.stat().st_size,
@@ -167,8 +172,43 @@ def test_delta_checkpoints_give_the_files_of_the_library(tmp_path, layout):
         (log / "_sidecars").mkdir()
         checkpoint.rename(log / "_sidecars/a.parquet")
         (log / f"{4:020d}.checkpoint.{uuid.UUID(int=1)}.json").write_text('{"sidecar": {"path": "a.parquet"}}\n')
-    files = sorted(table.list_files({}))
+    files = sorted(table.select_files("all", None)[1])
     assert [(*file[:3], dict(file.metadata.partition_values)["name"]) for file in files] == sorted(
         (unquote(item["path"]), item["size_bytes"], item["num_records"], item["partition.name"]) for item in expected
     )
     assert [(path / file.path).exists() for file in files] == [True] * 3
+
+
+def test_delta_table_in_azure(tmp_path):
+    with run_azure_emulator() as bucket:
+        for path in filter(Path.is_file, append_hours(tmp_path / "table", [1, 2]).rglob("*")):
+            bucket.put_object(str(path.relative_to(tmp_path)), path.read_bytes())
+        assert_optimum(train_model(bucket.format_uri("table/hour=2")), create_rows(2, 1))
+
+
+def test_iceberg_deletion_vector(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    [task] = table.scan().plan_files()
+    bitmap = struct.pack("<i", 1681511377) + BitMap64(DELETED_ROWS.tolist()).serialize()
+    content = struct.pack(">i", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
+    blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1, "offset": 4}
+    blob |= {"length": len(content), "properties": {"referenced-data-file": task.file.file_path}}
+    footer = json.dumps({"blobs": [blob]}).encode()
+    (path := tmp_path / "a.puffin").write_bytes(
+        b"PFA1".join([b"", content, footer + struct.pack("<q", len(footer)), b""])
+    )
+    add_delete_file(table, path, DataFileContent.POSITION_DELETES)
+    [file] = find_current_files(table.metadata_location)
+    assert file.metadata.deleted_rows == encode_deleted_rows(DELETED_ROWS)
+
+
+def test_where_selects_the_partitions_of_both_formats(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(pa.concat_tables([ROWS, create_rows(2, 1)]))
+    table.append(create_rows(3, 2))
+    for root in table.metadata_location, str(append_hours(tmp_path / "table", [1, 2, 3])):
+        for where, expected in ("hour >= 2 and x > 0", [2, 3]), ("hour = 1", [1]), ("hour = 1 or x > 0", [1, 2, 3]):
+            files = find_current_files(root, create_partition_filter(TrainingSettings(where=where)))
+            assert sorted(file.metadata.partition_values[0][1] for file in files) == expected
+    original = list_files(root, "all", where="hour = 2")
+    append_hours(tmp_path / "table", [3])
+    assert list_files(root, "all", where="hour = 2").digest == original.digest

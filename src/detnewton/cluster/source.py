@@ -12,6 +12,7 @@ from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
+from detnewton.data.partitions import create_partition_filter
 from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
 from detnewton.data.table_logs.roots import find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
@@ -46,7 +47,7 @@ def prepare_source(
     """
     with translate_path_errors():
         if table := split_table_uri(location):
-            return Source(*table, find_current_files(location))
+            return Source(*table, find_current_files(location, create_partition_filter(settings)))
         files = find_files(location)
     store, path = resolve_uri(location)
     name = os.path.basename(path)

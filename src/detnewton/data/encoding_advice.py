@@ -24,6 +24,7 @@ from detnewton.data.columns import (
     select_categorical,
 )
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.partitions import create_partition_filter
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.selection import select_span
 from detnewton.data.snapshots import DataFile
@@ -116,7 +117,8 @@ def extend_advice(error: InputError, location: str, settings: DataSettings) -> I
     if _ADVICE_PREFIX not in str(error):
         return error
     with ThreadPoolExecutor(count_cores()) as executor:
-        needed = executor.map(partial(_find_needed_options, settings=settings), find_current_files(location))
+        files = find_current_files(location, create_partition_filter(settings))
+        needed = executor.map(partial(_find_needed_options, settings=settings), files)
         return InputError(_add_advice(str(error), chain.from_iterable(needed), settings))
 
 

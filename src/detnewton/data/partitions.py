@@ -1,9 +1,9 @@
 """Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from datetime import datetime
-from functools import partial
+from functools import cache, partial
 from urllib.parse import unquote
 
 import pyarrow as pa
@@ -14,7 +14,10 @@ from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import CsvDialect, DataSettings
 from detnewton.formats.splits import FileMetadata, PartitionValue
-from detnewton.row_filter.values import convert_to_datetime
+from detnewton.row_filter.values import can_match_partition, convert_to_datetime
+
+PartitionFilter = Callable[[FileMetadata], bool]
+"""Returns False only if `where` selects no row with these partition values, of which some may be omitted."""
 
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
@@ -64,6 +67,24 @@ def convert_partition_values(metadata: FileMetadata, dialect: CsvDialect) -> dic
         elif key in metadata.temporal_keys and value is not None and fold_name(key) not in text_names:
             values[key] = convert_to_datetime(value)
     return values
+
+
+def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
+    """Return None without `where`."""
+    if (row_filter := settings.row_filter) is None:
+        return None
+
+    @cache
+    def can_match_values(metadata: FileMetadata) -> bool:
+        try:
+            values = convert_partition_values(metadata, settings)
+        except InputError:  # The reader reports it.
+            return True
+        # A date that is a category remains text here, but the file may store it as a date.
+        unknown_keys = {key for key in metadata.temporal_keys if isinstance(values.get(key), str)}
+        return can_match_partition(row_filter, {key: values[key] for key in values.keys() - unknown_keys})
+
+    return can_match_values
 
 
 def add_partition_columns(table: TableFile, metadata: FileMetadata | None, dialect: CsvDialect) -> TableFile:

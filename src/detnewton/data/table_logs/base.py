@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from detnewton.data.data_file import FileStore
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.partitions import parse_partition_values
+from detnewton.data.partitions import PartitionFilter, parse_partition_values
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
@@ -18,6 +18,26 @@ WHOLE_TABLE = "all"
 """The name of the snapshot that has every partition."""
 
 Partition = Mapping[str, PartitionValue]
+
+
+class PartitionSelection(NamedTuple):
+    values: Partition
+    """The text of a snapshot's name, in which an integer may have leading zeros."""
+    can_match: PartitionFilter | None = None
+
+    def may_contain(self, values: Partition, temporal_keys: tuple[str, ...]) -> bool:
+        """`values` may lack keys."""
+
+        def is_equal(value: PartitionValue, text: PartitionValue) -> bool:
+            if isinstance(value, bool):
+                return str(value).lower() == text
+            return value == text or (isinstance(value, int | float) and str(value).zfill(len(str(text))) == text)
+
+        if not all(is_equal(values[key], text) for key, text in self.values.items() if key in values):
+            return False
+        return self.can_match is None or self.can_match(
+            FileMetadata(tuple(values.items()), temporal_keys=temporal_keys)
+        )
 
 
 class LoggedFile(NamedTuple):
@@ -37,35 +57,31 @@ class TableLog(ABC):
     partition_keys: list[str]
 
     @abstractmethod
-    def list_files(self, selection: Partition) -> list[LoggedFile]: ...
+    def list_files(self, selection: PartitionSelection) -> list[LoggedFile]: ...
 
     @abstractmethod
-    def list_values(self, key: str, selection: Partition) -> set[PartitionValue]:
+    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
         """Return the values of `key` in the selected partitions that have files."""
 
     @abstractmethod
-    def list_original_paths(self, selection: Partition) -> set[str]:
+    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
         """Identify the selected files and deletions as they were before any compaction that the log still has."""
 
-    def parse_snapshot(self, name: str) -> Partition:
+    def select_files(self, name: str, can_match: PartitionFilter | None) -> tuple[PartitionSelection, list[LoggedFile]]:
+        """Return the snapshot's files that have rows. `can_match` is ignored if it excludes them all."""
+        selection = self.parse_snapshot(name)._replace(can_match=can_match)
+        with translate_log_errors():
+            files = [file for file in self.list_files(selection) if file.row_count != 0]
+        return (selection, files) if files or can_match is None else self.select_files(name, None)
+
+    def parse_snapshot(self, name: str) -> PartitionSelection:
         selection = parse_partition_values(f"{name}/")
         if name != WHOLE_TABLE and len(selection.keys() & self.partition_keys) != name.count("/") + 1:
             raise InputError(
                 f"snapshot {name!r} is no partition of the table: expected {WHOLE_TABLE!r}, or KEY=VALUE "
                 f"components with keys among {self.partition_keys}"
             )
-        return selection
-
-
-def matches_partition(values: Partition, selection: Partition) -> bool:
-    """`selection` has the text of a snapshot's name, in which an integer may have leading zeros."""
-
-    def is_equal(value: PartitionValue, text: PartitionValue) -> bool:
-        if isinstance(value, bool):
-            return str(value).lower() == text
-        return value == text or (isinstance(value, int | float) and str(value).zfill(len(str(text))) == text)
-
-    return all(is_equal(values[key], text) for key, text in selection.items())
+        return PartitionSelection(selection)
 
 
 def resolve_logged_path(root: str, path: str) -> tuple[FileStore, str]:

@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import parse_qsl, unquote, urlencode, urlsplit
 
 import numpy as np
 import pyarrow as pa
@@ -17,10 +17,11 @@ from deltalake import DeltaTable
 from pyroaring import BitMap64
 
 from detnewton.data.column_mapping import MappedColumn, encode_column_mapping
+from detnewton.data.data_file import FileStore
 from detnewton.data.deleted_rows import encode_deleted_rows
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.stores import resolve_uri
-from detnewton.data.table_logs.base import LoggedFile, Partition, TableLog, matches_partition, resolve_logged_path
+from detnewton.data.table_logs.base import LoggedFile, PartitionSelection, TableLog, resolve_logged_path
 from detnewton.data.table_logs.delta_actions import DeltaDirectory, list_live_files
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
@@ -44,8 +45,8 @@ _BITMAP_MAGIC = struct.pack("<i", 1681511377)
 class DeltaLog(TableLog):
     def __init__(self, root: str, version: str | None) -> None:
         store, path = resolve_uri(root)
-        uri = path if store.is_local else f"{root.partition(':')[0]}://{path}"
-        table = DeltaTable(uri, None if version is None else int(version), store.get_client_options() or None)
+        uri, options = (path, None) if store.is_local else _translate_uri(root, store, path)
+        table = DeltaTable(uri, None if version is None else int(version), options)
         if features := set(table.protocol().reader_features or ()) - _READER_FEATURES:
             raise InputError(f"the Delta table needs the unsupported reader features {sorted(features)}")
         metadata, schema = table.metadata(), json.loads(table.schema().to_json())
@@ -56,25 +57,27 @@ class DeltaLog(TableLog):
         stored_names = {column.name: column.stored_names[0] for column in columns}
         stored_keys = tuple(stored_names.get(key, key) for key in self.partition_keys)
         self._types = {field["name"]: field["type"] for field in schema["fields"]}
+        self._temporal_keys = tuple(
+            key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp"))
+        )
         self._log = DeltaDirectory(store, f"{path}/_delta_log", str(metadata.id), stored_keys)
 
-    def list_files(self, selection: Partition) -> list[LoggedFile]:
+    def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         files = []
-        temporal_keys = tuple(key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp")))
         for file in self._select_files(selection).to_pylist():
             values = tuple((key, self._parse_value(key, file[f"partition.{key}"])) for key in self.partition_keys)
             rows = self._read_deletion_vector(file["deletion_vector"]) if file["deletion_vector"] else np.empty(0)
-            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), temporal_keys)
+            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), self._temporal_keys)
             files.append(
                 LoggedFile(file["path"], file["size"], file["row_count"] and file["row_count"] - len(rows), metadata)
             )
         return files
 
-    def list_values(self, key: str, selection: Partition) -> set[PartitionValue]:
+    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
         texts = self._select_files(selection)[f"partition.{key}"].unique().to_pylist()
         return {self._parse_value(key, text) for text in texts}
 
-    def list_original_paths(self, selection: Partition) -> set[str]:
+    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
         files = self._select_files(selection).to_pylist()
         pending, original = {_identify_file(file["path"], file["deletion_vector"]) for file in files}, set[str]()
         for version in range(int(self.version), -1, -1):
@@ -92,12 +95,20 @@ class DeltaLog(TableLog):
         names = zip(self._log.stored_keys, self.partition_keys, strict=True)
         return files.rename_columns({f"partition.{stored}": f"partition.{key}" for stored, key in names})
 
-    def _select_files(self, selection: Partition) -> pa.Table:
+    def _select_files(self, selection: PartitionSelection) -> pa.Table:
         files = self._files
-        for key, expected in selection.items():
-            texts = (column := files[f"partition.{key}"]).unique().to_pylist()
-            texts = [text for text in texts if matches_partition({key: self._parse_value(key, text)}, {key: expected})]
-            files = files.filter(pc.is_in(column, pa.array(texts, pa.string())))
+        # One key at a time is faster than their combinations, but only `where` relates several keys.
+        for keys in [*([key] for key in selection.values), *([self.partition_keys] if selection.can_match else [])]:
+            if names := [f"partition.{key}" for key in keys]:
+                indexes = pa.table({"index": np.arange(len(files)), **{name: files[name] for name in names}})
+                groups = indexes.group_by(names, use_threads=False).aggregate([("index", "list")])
+                is_selected = [
+                    selection.may_contain(
+                        {key: self._parse_value(key, row[f"partition.{key}"]) for key in keys}, self._temporal_keys
+                    )
+                    for row in groups.select(names).to_pylist()
+                ]
+                files = files.take(pc.list_flatten(groups["index_list"].filter(pa.array(is_selected, pa.bool_()))))
         return files
 
     def _parse_value(self, key: str, text: str | None) -> PartitionValue:
@@ -122,6 +133,29 @@ class DeltaLog(TableLog):
         if not content.startswith(_BITMAP_MAGIC):
             raise InputError(f"the deletion vector {text[:200]!r} is no portable Roaring bitmap")
         return np.array(BitMap64.deserialize(content[4:]).to_array(), np.int64)
+
+
+def _translate_uri(root: str, store: FileStore, path: str) -> tuple[str, dict[str, str]]:
+    """Return the URI and the options with which `deltalake` reaches the table that Arrow's URI `root` names."""
+    uri = urlsplit(root)
+    if uri.scheme == "s3":
+        return f"s3://{path}", store.get_client_options()
+    if uri.scheme in ("gs", "gcs") and not (uri.query or uri.username):
+        return f"gs://{path}", {}
+    if uri.scheme not in ("abfs", "abfss"):
+        raise InputError(
+            f"a Delta table needs a path, an s3 or abfs URI, or a gs URI without options, got {uri.scheme}"
+        )
+    query, host = dict(parse_qsl(uri.query)), uri.netloc.rpartition("@")[2]
+    options = {"account_name": host.partition(".")[0]}
+    if not host.endswith(".core.windows.net"):
+        scheme = "http" if query.pop("enable_tls", "") == "false" else "https"
+        options = {
+            "account_name": str(uri.username),
+            "endpoint": f"{scheme}://{host}/{uri.username}",
+            "allow_http": "true",
+        }
+    return f"az://{path}", options | ({"sas_token": urlencode(query)} if "sig" in query else {})
 
 
 def _decode_z85(text: str) -> bytes:

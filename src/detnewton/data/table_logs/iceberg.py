@@ -18,7 +18,7 @@ from pyiceberg.transforms import VoidTransform
 from detnewton.data.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.data.deleted_rows import encode_deleted_rows
 from detnewton.data.stores import resolve_uri
-from detnewton.data.table_logs.base import LoggedFile, Partition, TableLog, matches_partition
+from detnewton.data.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 
@@ -28,10 +28,10 @@ def load_table(root: str) -> Table:
     if match := re.fullmatch(r"iceberg://([^/]+)/([^/]+)/?", root):
         return load_catalog(match[1]).load_table(match[2])
     store, path = resolve_uri(root)
-    if not (path.endswith(".metadata.json") or store.find_file(f"{path}/metadata/version-hint.text")):
-        raise InputError(f"{path} has no metadata/version-hint.text")
+    if not (store.is_local or root.startswith("s3://")):
+        raise InputError("an Iceberg table that is neither local nor in S3 needs iceberg://CATALOG/NAMESPACE.TABLE")
     properties = {f"s3.{key.replace('_', '-')}": value for key, value in store.get_client_options().items()}
-    return StaticTable.from_metadata(path if store.is_local else f"{root.partition(':')[0]}://{path}", properties)
+    return StaticTable.from_metadata(path if store.is_local else f"s3://{path}", properties)
 
 
 class IcebergLog(TableLog):
@@ -49,7 +49,7 @@ class IcebergLog(TableLog):
         )
         self._manifests: dict[int, list[ManifestFile]] = {}
 
-    def list_files(self, selection: Partition) -> list[LoggedFile]:
+    def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
         positions = {}
         for entry in entries:
@@ -62,7 +62,7 @@ class IcebergLog(TableLog):
             values = self._get_partition(file := entry.data_file)
             if file.file_format != FileFormat.PARQUET:
                 raise InputError(f"{file.file_path} has the format {file.file_format.name}, expected Parquet")
-            if keys := sorted(selection.keys() - values.keys()):
+            if keys := sorted(selection.values.keys() - values.keys()):
                 raise InputError(f"{file.file_path} has an earlier partition spec, without {keys}: rewrite it")
             deletes = index.for_data_file(entry.sequence_number or 0, file, file.partition)
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
@@ -73,17 +73,17 @@ class IcebergLog(TableLog):
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
         return files
 
-    def list_values(self, key: str, selection: Partition) -> set[PartitionValue]:
+    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
         values: set[PartitionValue] = set()
         for manifest, constants in self._select_manifests(self._snapshot, selection):
-            if constants.keys() >= {key, *selection}:
+            if constants.keys() >= {key, *selection.values}:
                 values.add(constants[key])
             else:
                 entries = self._read_entries(manifest, selection)
                 values.update(self._get_partition(entry.data_file).get(key) for entry in entries)
         return values
 
-    def list_original_paths(self, selection: Partition) -> set[str]:
+    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
         def list_paths(snapshot: Snapshot | None) -> dict[str, int | None]:
             return {entry.data_file.file_path: entry.snapshot_id for entry in self._list_entries(snapshot, selection)}
 
@@ -97,16 +97,20 @@ class IcebergLog(TableLog):
                 paths |= {path: item for path, item in before.items() if path not in after}
         return set(paths)
 
-    def _list_entries(self, snapshot: Snapshot | None, selection: Partition) -> list[ManifestEntry]:
+    def _list_entries(self, snapshot: Snapshot | None, selection: PartitionSelection) -> list[ManifestEntry]:
         manifests = self._select_manifests(snapshot, selection)
         return [entry for manifest, _ in manifests for entry in self._read_entries(manifest, selection)]
 
-    def _read_entries(self, manifest: ManifestFile, selection: Partition) -> list[ManifestEntry]:
+    def _read_entries(self, manifest: ManifestFile, selection: PartitionSelection) -> list[ManifestEntry]:
         entries = manifest.fetch_manifest_entry(self._table.io)
-        return [entry for entry in entries if _may_match(self._get_partition(entry.data_file), selection)]
+        return [
+            entry
+            for entry in entries
+            if selection.may_contain(self._get_partition(entry.data_file), self._temporal_keys)
+        ]
 
     def _select_manifests(
-        self, snapshot: Snapshot | None, selection: Partition
+        self, snapshot: Snapshot | None, selection: PartitionSelection
     ) -> Iterator[tuple[ManifestFile, Partition]]:
         """Yield each manifest that may have selected files, with the partition values that all its files share."""
         if snapshot is None:
@@ -124,12 +128,12 @@ class IcebergLog(TableLog):
                 lower, upper = (self._convert_value(field, from_bytes(data_type, bound)) for bound in bounds)
                 if lower == upper:
                     constants[field.name] = lower
-                elif isinstance(text := selection.get(field.name), str):
+                elif isinstance(text := selection.values.get(field.name), str):
                     if isinstance(lower, str) and isinstance(upper, str):
                         is_selected &= lower <= text <= upper
                     elif isinstance(lower, int) and isinstance(upper, int) and text.isdecimal():
                         is_selected &= lower <= int(text) <= upper
-            if is_selected and _may_match(constants, selection):
+            if is_selected and selection.may_contain(constants, self._temporal_keys):
                 yield manifest, constants
 
     def _get_partition(self, file: DataFile) -> Partition:
@@ -154,7 +158,3 @@ def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:
         mapped = mapped_fields.get(field.field_id)
         children = tuple(_map_columns(field.field_type, mapped.fields if mapped else ()))
         yield MappedColumn(field.name, field.field_id, tuple(mapped.names) if mapped else (), children)
-
-
-def _may_match(values: Partition, selection: Partition) -> bool:
-    return matches_partition(values, {key: text for key, text in selection.items() if key in values})

@@ -1,6 +1,7 @@
 """Recognizes a root that is a table, and resolves its snapshots into entries. Every function blocks."""
 
 from contextlib import suppress
+from operator import attrgetter
 from urllib.parse import unquote
 
 import xxhash
@@ -8,9 +9,10 @@ import xxhash
 from detnewton.data.data_file import DataFile
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import FileFormat
+from detnewton.data.partitions import PartitionFilter
 from detnewton.data.snapshots import find_files
 from detnewton.data.stores import URI_SCHEME, resolve_uri
-from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, resolve_logged_path, translate_log_errors
+from detnewton.data.table_logs.base import WHOLE_TABLE, LoggedFile, TableLog, resolve_logged_path, translate_log_errors
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import FileEntry
@@ -66,14 +68,10 @@ def split_table_uri(uri: str) -> tuple[str, str] | None:
         address, components = parent, [name, *components]
 
 
-def list_table_entries(log: TableLog, snapshot: str, site_key: str | None = None) -> dict[FileEntry, int | None]:
+def build_table_entries(files: list[LoggedFile], site_key: str | None = None) -> dict[FileEntry, int | None]:
     """Return the sorted entries, each of which is a shard, with their row counts."""
-    if site_key is not None and site_key not in log.partition_keys:
-        raise InputError(f"snapshots.site_partition is {site_key!r}, but the table's keys are {log.partition_keys}")
-    with translate_log_errors():
-        files = log.list_files(log.parse_snapshot(snapshot))
     entries = {}
-    for path, size, row_count, metadata in sorted(file for file in files if file.row_count != 0):
+    for path, size, row_count, metadata in sorted(files, key=attrgetter("path")):
         value = dict(metadata.partition_values).get(site_key or "")
         site, version = "" if value is None else str(value), xxhash.xxh3_64_hexdigest(encode_value(metadata))
         entries[FileEntry(0, path, path, size, True, version, site, metadata=metadata)] = row_count
@@ -85,10 +83,10 @@ def locate_table_file(root: str, entry: FileEntry) -> DataFile:
     return DataFile(store, path, entry.byte_count, None, FileFormat.PARQUET, entry.version, metadata=entry.metadata)
 
 
-def find_current_files(uri: str) -> list[DataFile]:
+def find_current_files(uri: str, can_match: PartitionFilter | None = None) -> list[DataFile]:
     """Return the files of a table's latest version, or `find_files` of any other `uri`."""
     if not (parts := split_table_uri(uri)) or not (log := open_table_log(parts[0])):
         return find_files(uri)
-    if not (entries := list_table_entries(log, parts[1])):
+    if not (entries := build_table_entries(log.select_files(parts[1], can_match)[1])):
         raise InputError(f"snapshot {parts[1]!r} has no rows in version {log.version} of the table")
     return [locate_table_file(parts[0], entry) for entry in entries]

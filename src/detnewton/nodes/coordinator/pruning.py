@@ -7,14 +7,13 @@ from msgspec.structs import replace
 from detnewton.cell_text import fold_name
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import DataLocation, locate_file
-from detnewton.data.partitions import convert_partition_values, parse_partition_values
+from detnewton.data.partitions import create_partition_filter, parse_partition_values
 from detnewton.data.tables import open_stored_table
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, FileMetadata, ShardExpectation
 from detnewton.nodes.coordinator.snapshots import FileListing, Snapshot
-from detnewton.row_filter.values import can_match_partition
 
 
 def prune_snapshot(location: DataLocation, snapshot: Snapshot, settings: DataSettings) -> Snapshot:
@@ -42,18 +41,8 @@ def _list_entries(shards: list[ShardExpectation]) -> list[FileEntry]:
 
 def _select_shards(snapshot: Snapshot, settings: DataSettings, stored_names: set[str]) -> list[ShardExpectation]:
     """If no partition can match, return one shard, so that the snapshot still has a schema and selects no row."""
-    catalog, row_filter = snapshot.catalog, settings.row_filter
-    assert row_filter is not None
-
-    @cache
-    def can_match_values(metadata: FileMetadata) -> bool:
-        try:
-            values = convert_partition_values(metadata, settings)
-        except DetnewtonError:  # The reader reports it.
-            return True
-        # A date that is a category remains text here, but the file may store it as a date.
-        unknown_keys = {key for key in metadata.temporal_keys if isinstance(values.get(key), str)}
-        return can_match_partition(row_filter, {key: values[key] for key in values.keys() - unknown_keys})
+    catalog, can_match_values = snapshot.catalog, create_partition_filter(settings)
+    assert can_match_values is not None
 
     @cache
     def can_match_directory(directory: str) -> bool:

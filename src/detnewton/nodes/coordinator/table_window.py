@@ -4,8 +4,9 @@ from collections.abc import Iterator
 from urllib.parse import quote
 
 from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, has_marker
-from detnewton.data.table_logs.base import TableLog, translate_log_errors
-from detnewton.data.table_logs.roots import is_metadata_uri, list_table_entries
+from detnewton.data.partitions import create_partition_filter
+from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, translate_log_errors
+from detnewton.data.table_logs.roots import build_table_entries, is_metadata_uri
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
@@ -24,7 +25,7 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         parents, names = names, []
         for parent in parents:
             with translate_log_errors():
-                values = log.list_values(key, log.parse_snapshot(parent) if parent else {})
+                values = log.list_values(key, log.parse_snapshot(parent or WHOLE_TABLE))
             for value in values - {None}:
                 texts = [quote(str(value), " :+")]
                 if type(value) is int:
@@ -55,7 +56,10 @@ def resolve_partition(
     log: TableLog, location: DataLocation, name: str, settings: DataSettings, *, traces_compactions: bool
 ) -> Snapshot:
     """With `traces_compactions`, the catalog's `site_digests` are the same before and after a compaction."""
-    row_counts = list_table_entries(log, name, location.site_partition)
+    if (site_key := location.site_partition) is not None and site_key not in log.partition_keys:
+        raise InputError(f"snapshots.site_partition is {site_key!r}, but the table's keys are {log.partition_keys}")
+    selection, files = log.select_files(name, create_partition_filter(settings))
+    row_counts = build_table_entries(files, site_key)
     if not row_counts:
         raise IncompleteSnapshotError(f"snapshot {name!r} has no rows in version {log.version} of the table")
     entries = [entry for entry in row_counts if entry.site not in location.suspended_sites]
@@ -71,7 +75,7 @@ def resolve_partition(
     site_digests = change_digests = compute_site_digests(entries, compute_change_digest)
     if traces_compactions:
         with translate_log_errors():
-            paths = sorted(log.list_original_paths(log.parse_snapshot(name)))
+            paths = sorted(log.list_original_paths(selection))
         # The outputs of a compaction share its inputs, so only the row count shows that one of them was removed.
         content = paths, sum(count or entry.byte_count for entry, count in row_counts.items())
         site_digests = dict.fromkeys(change_digests, compute_digest(encode_value(content))[:32])
