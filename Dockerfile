@@ -3,7 +3,7 @@ FROM python:3.11-slim-trixie AS build
 WORKDIR /source
 COPY pyproject.toml hatch_build.py requirements.lock README.md ./
 COPY src src
-RUN python -m venv /opt/detnewton && /opt/detnewton/bin/pip install --no-cache-dir --constraint requirements.lock .
+RUN python -m venv /opt/detnewton && /opt/detnewton/bin/pip install --no-cache-dir --constraint requirements.lock ".[delta,iceberg]"
 
 FROM python:3.11-slim-trixie
 RUN apt-get update \

@@ -108,6 +108,6 @@ def translate_log_errors() -> Iterator[None]:
     except DetnewtonError:
         raise
     except ImportError as error:
-        raise InputError(f"tables need `pip install 'detnewton[delta]'` or 'detnewton[iceberg]': {error}") from None
+        raise InputError(f"a table needs the extra `delta` or `iceberg` (pip install '.[delta]'): {error}") from None
     except Exception as error:
         raise DataUnavailableError(f"cannot read the table's log: {type(error).__name__}: {error}") from None

@@ -100,7 +100,7 @@ class Storage:
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
             if assignment.has_declared_files and (self.is_private or self.identity.shard):
-                error = InputError("a table or a request's files need workers without --shard and --data")
+                error = InputError("a table or a request's files need workers without --shard and --data-directory")
                 return SnapshotListing(Holding([], False, "none"), {}, error)
             if assignment.has_declared_files:
                 return SnapshotListing()
