@@ -12,6 +12,7 @@ from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.page_hashes import PageHashes, ReadObserver
 from detnewton.errors import InputError
+from detnewton.formats.splits import FileMetadata
 from detnewton.numerics.buffers import allocate_buffer
 
 Directory = dict[str, "DataFile | None"]
@@ -28,6 +29,10 @@ class FileStore(ABC):
     """A file system or a bucket. Any thread may call it, and a failure raises `OSError`."""
 
     is_local = False
+
+    def get_client_options(self) -> dict[str, str]:
+        """Return the endpoint and the credentials for another library's client, under the names of `object_store`."""
+        return {}
 
     @abstractmethod
     def find_file(self, path: str) -> "DataFile | None":
@@ -66,6 +71,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     inode: int = 0
     """Both are 0 if unknown. Unlike `version`, they differ in a copy of a local file, and after every rewrite."""
     observer: ReadObserver = _NO_OBSERVER
+    metadata: FileMetadata | None = None
 
     @property
     def is_local(self) -> bool:
@@ -137,7 +143,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
         The reads of a file with an ETag are conditional, and raise that error themselves.
         """
-        if self.has_etag:
+        if self.has_etag or self.metadata:  # A table never rewrites a file.
             return
         current = self.store.find_file(self.path)
         # An object store may list milliseconds, but it states whole seconds for one object.
