@@ -22,8 +22,8 @@ from detnewton.data.chunks import ChunkLoader
 from detnewton.data.downloads import ReadAhead
 from detnewton.errors import DetnewtonError
 from detnewton.numerics.parquet.fields import Job
-from tests.data.test_page_decoder import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
 from tests.support.loading import load_shard
+from tests.support.parquet_pages import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
 
 ROW_COUNT = 900
 OUTCOMES = ["refused", "intact values", "changed values, as in Arrow", "WRONG", "UNEXPECTED EXCEPTION"]

@@ -15,8 +15,8 @@ import numpy as np
 
 from benchmarks.verification import estimate_model_gap
 from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
-from experiments import estimator_0_1
 from tests.optimizer.driver import Driver, generate_shards
+from tests.support import estimator_0_1
 
 REGIONAL = {"layout": Layout.REGIONAL, "site_count": 4}
 SUITES = {

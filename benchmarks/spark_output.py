@@ -18,10 +18,10 @@ from benchmarks.object_store import SERVERS
 from benchmarks.pool_runs import SourceFile, run_retrain
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.parquet.fields import Job
-from tests.data.test_page_decoder import decode_column, list_spans
 from tests.support.deployment import run_deployment
 from tests.support.loading import load_shard
 from tests.support.object_store import BUCKET, create_client, format_uri
+from tests.support.parquet_pages import decode_column, list_spans
 from tests.support.waiting import wait_until
 
 

@@ -33,7 +33,7 @@ The retrain id is likewise hashed from the stored keys, and not from a struct.
 
 ## The estimator as a baseline
 
-`experiments/estimator_0_1` adds NumPy workers to the frozen code. On 5 layouts, 5 settings and 3 hours (20 shards of
+`tests/support/estimator_0_1` adds NumPy workers to the frozen code. On 5 layouts, 5 settings and 3 hours (20 shards of
 2,000 rows, 20 features), it ran the same kinds of rounds as the release's simulation in all 75 retrains, and the largest
 gap of a converged model was 8.5e-9. My first comparison agreed in only 33 of 60: it passed `curvature` to the
 simulation as a string, which the release compares with the enum by identity.

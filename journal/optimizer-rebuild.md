@@ -1,7 +1,7 @@
 # Rebuilding the optimizer around one argument
 
 This replaces the designs in `one-exchange-steps.md`, `reference-hessian.md`, `verified-convergence.md` and
-`incremental-hessian.md`, which describe release 0.1.0. That estimator is still runnable, in `experiments/estimator_0_1`.
+`incremental-hessian.md`, which describe release 0.1.0. That estimator is still runnable, in `tests/support/estimator_0_1`.
 
 ## Problem
 

@@ -10,6 +10,9 @@ from hypothesis.internal.conjecture import providers
 
 UNPACKED_ETCD = Path(__file__).parent.parent / ".tools" / "bin" / "etcd"
 
+# A failed assertion in a helper module reports its operands, as one in a test module does.
+pytest.register_assert_rewrite(*(f"tests.{path.name}" for path in Path(__file__).parent.iterdir() if path.is_dir()))
+
 if UNPACKED_ETCD.exists():
     os.environ.setdefault("DETNEWTON_ETCD", str(UNPACKED_ETCD))
 

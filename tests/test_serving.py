@@ -14,7 +14,7 @@ import pytest
 import skops.io
 from scipy.special import expit
 
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_successfully
 from tests.support.shards import write_shards
 
 TRUE_COEFFICIENTS = {"zeta": 0.02, "alpha": -1.0, "mid": 30.0}
@@ -25,11 +25,6 @@ context = ssl.create_default_context(cafile=os.environ["DETNEWTON_CA_FILE"])
 for model in follow_models(os.environ["DETNEWTON_URLS"].split(","), os.environ["DETNEWTON_TOKEN"], context):
     print(model["version"], model["snapshot"])
 """
-
-
-def run_successfully(*arguments):
-    result = run_command(*arguments)
-    assert result.returncode == 0, result.stderr
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.cli.test_partitioning import train_model
+from tests.cli.training import try_train_model
 
 ROW_COUNT = 300
 INDEXES = np.arange(ROW_COUNT)
@@ -59,7 +59,7 @@ def train_column(directory, cells, name="id"):
                     writer.write_table(table)
             else:
                 pq.write_table(table, directory / f"{part}.parquet")
-    return train_model(directory, "--standardize", "--missing=indicator", "--workers=1")
+    return try_train_model(directory, "--standardize", "--missing=indicator", "--workers=1")
 
 
 @pytest.mark.parametrize("encoder", ENCODERS)
@@ -78,7 +78,7 @@ def test_rounded_differences_are_refused_in_a_list_of_64_bit_decimals(tmp_path):
     table = pa.table({"id": cells, "label": INDEXES % 3 == 0})
     with pa.ipc.new_file(path := tmp_path / "rows.arrow", table.schema) as writer:
         writer.write_table(table)
-    model, errors = train_model(path)
+    model, errors = try_train_model(path)
     assert model is None and "column 'id[0]' has integers" in errors
 
 
@@ -105,7 +105,7 @@ def test_floats_with_a_narrow_range_are_not_taken_for_integers(tmp_path, encode_
 
 def train_categorical_element(directory, cells, name):
     pq.write_table(pa.table({"id": cells, "label": INDEXES % 3 == 0}), directory / "a.parquet")
-    return train_model(directory / "a.parquet", f"--categorical={name}", "--standardize", "--workers=1")
+    return try_train_model(directory / "a.parquet", f"--categorical={name}", "--standardize", "--workers=1")
 
 
 @pytest.mark.parametrize(

@@ -7,13 +7,12 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from detnewton import Model
 from detnewton.data.table_file import SPAN_ROW_COUNT
 from detnewton.errors import InputError
 from detnewton.export.evaluation import evaluate_files
 from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DataSettings
-from tests.support.commands import run_command
+from tests.cli.training import try_train_model
 from tests.support.exports import load_onnx, load_skops
 
 ROW_COUNT = 2 * SPAN_ROW_COUNT + 3
@@ -47,20 +46,13 @@ def write_part(frame, path, row_group_size):
         path.write_text(text.replace('55""', r"55\""))
 
 
-def train_model(location, *options):
-    """Return the model or None, and standard error."""
-    result = run_command("train", location, "--json", "--output", location.parent / ".model.json", *options)
-    assert result.returncode in (0, 2), result.stderr
-    return None if result.returncode else Model.decode_json(result.stdout), result.stderr
-
-
 OPTIONS = "--missing=indicator", "--categorical=version,account", "--exclude=title", "--l2=1e-3"
 
 
 @pytest.fixture(scope="module")
 def expected_model(tmp_path_factory):
     write_part(build_frame(), path := tmp_path_factory.mktemp("whole") / "rows.parquet", ROW_COUNT)
-    return train_model(path, "--workers=1", *OPTIONS)[0]
+    return try_train_model(path, "--workers=1", *OPTIONS)[0]
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -71,7 +63,7 @@ def test_model_does_not_depend_on_files_row_groups_or_workers(tmp_path, expected
     for index, (start, stop) in enumerate(itertools.pairwise([0, *sorted(cuts), ROW_COUNT])):
         paths.append(tmp_path / "data" / f"{index}.{['csv', 'parquet', 'tsv', 'arrow'][(seed + index) % 4]}")
         write_part(frame[start:stop], paths[-1], int(generator.integers(1000, SPAN_ROW_COUNT)))
-    model, errors = train_model(paths[0].parent if cuts else paths[0], f"--workers={4 - seed % 4}", *OPTIONS)
+    model, errors = try_train_model(paths[0].parent if cuts else paths[0], f"--workers={4 - seed % 4}", *OPTIONS)
     assert model, errors
     assert (model.feature_names, model.row_count) == (expected_model.feature_names, ROW_COUNT)
     np.testing.assert_allclose(model.coefficients, expected_model.coefficients, atol=2e-3)
@@ -93,7 +85,7 @@ def test_mixed_negative_labels_are_refused_in_any_layout(tmp_path, names):
     (directory := tmp_path / "data").mkdir()
     for name, rows in zip(names, np.array_split(frame.index, len(names)), strict=True):
         write_part(frame.loc[rows], directory / name, SPAN_ROW_COUNT)
-    model, errors = train_model(directory if names[1:] else directory / names[0], "--workers=2")
+    model, errors = try_train_model(directory if names[1:] else directory / names[0], "--workers=2")
     assert model is None
     assert "column 'label' has both 0 and -1" in errors
 
@@ -102,10 +94,10 @@ def test_assumed_decimal_point_is_refused_beside_a_file_with_thousands_points(tm
     (directory := tmp_path / "data").mkdir()
     (directory / "a.tsv").write_text("budget\tlabel\n" + "734.100\t0\n1.520\t1\n734.100\t1\n1.520\t0\n" * 20)
     (directory / "b.tsv").write_text("budget\tlabel\n1.234.567\t1\n1.520\t0\n")
-    model, errors = train_model(directory)
+    model, errors = try_train_model(directory)
     assert model is None
     assert "a.tsv: column 'budget' has a decimal comma in one file" in errors
-    assert train_model(directory, "--decimal", ",")[0].row_count == 82
+    assert try_train_model(directory, "--decimal", ",")[0].row_count == 82
 
 
 @pytest.mark.parametrize("options", [[], ["--features=Vector[0],Vector[1]"]])
@@ -116,7 +108,7 @@ def test_window_skips_a_snapshot_whose_vectors_have_another_length(tmp_path, opt
         vectors = generator.normal(size=(2000, length))
         labels = generator.random(len(vectors)) < expit(vectors[:, 0])
         pd.DataFrame({"Vector": vectors.tolist(), "label": labels}).to_parquet(snapshot / "part-0.parquet")
-    model, errors = train_model(snapshot, "--window=3", *options)
+    model, errors = try_train_model(snapshot, "--window=3", *options)
     assert (model.older_snapshots, model.vector_lengths) == (["hour-0"], {"vector": 4}), errors
 
 
@@ -131,7 +123,7 @@ def test_large_integers_are_judged_by_their_own_range_in_any_column_order(tmp_pa
     }
     frame = pd.DataFrame({name: columns[name] for name in names} | {"label": generator.integers(2, size=1000)})
     frame.to_parquet(tmp_path / "rows.parquet")
-    model, errors = train_model(tmp_path / "rows.parquet", "--standardize", "--workers=1")
+    model, errors = try_train_model(tmp_path / "rows.parquet", "--standardize", "--workers=1")
     assert ("column 'time' has integers" in errors and model is None) if step == 1 else model.converged, errors
 
 
@@ -140,11 +132,11 @@ def test_small_last_file_of_timestamps_is_trained_on(tmp_path):
     (directory := tmp_path / "data").mkdir()
     frame[:1000].to_parquet(directory / "a.parquet", index=False)
     frame[1000:].to_parquet(directory / "b.parquet", index=False)
-    assert train_model(directory, "--standardize")[0]
-    model, errors = train_model(directory / "b.parquet", "--standardize")
+    assert try_train_model(directory, "--standardize")[0]
+    model, errors = try_train_model(directory / "b.parquet", "--standardize")
     assert model is None and "float64 cannot represent" in errors
     frame[997:1000].to_parquet(directory / "a.parquet", index=False)
-    model, errors = train_model(directory, "--standardize")
+    model, errors = try_train_model(directory, "--standardize")
     assert model is None and "float64 cannot represent" in errors
 
 
@@ -154,20 +146,20 @@ def test_integers_that_float64_rounds_are_refused_in_any_layout(tmp_path, offset
         frame = pd.DataFrame({"id": 10**18 + np.repeat(values, 50), "label": np.arange(100) % 3 == 0})
         (tmp_path / "data").mkdir(exist_ok=True)
         frame.to_parquet(tmp_path / "data" / f"{name}.parquet", index=False)
-    model, errors = train_model(tmp_path / "data", "--standardize", "--workers=2")
+    model, errors = try_train_model(tmp_path / "data", "--standardize", "--workers=2")
     assert model is None and "column 'id' has integers" in errors
 
 
 def test_constant_integer_that_float64_rounds_is_trained_on(tmp_path):
     frame = pd.DataFrame({"id": 10**18 + 1, "x": np.arange(100) % 7, "label": np.arange(100) % 3 == 0})
     frame.to_parquet(tmp_path / "rows.parquet", index=False)
-    assert train_model(tmp_path / "rows.parquet")[0].feature_names == ["id", "x"]
+    assert try_train_model(tmp_path / "rows.parquet")[0].feature_names == ["id", "x"]
 
 
 @pytest.mark.parametrize("options", [[], ["--decimal", ","]])
 def test_ambiguous_point_is_not_scored_in_a_column_that_was_trained_with_a_decimal_comma(tmp_path, options):
     (tmp_path / "rows.csv").write_text("Price;label\n" + "1.520,5;0\n980,5;1\n1.520;1\n980,5;0\n980;0\n" * 20)
-    model, _ = train_model(tmp_path / "rows.csv", *options)
+    model, _ = try_train_model(tmp_path / "rows.csv", *options)
     expected = model.predict_proba({"Price": [1520, 980.5]})
     np.testing.assert_array_equal(model.predict_proba({"Price": ["1.520", "1.520,5"]})[0], expected[0])
     np.testing.assert_array_equal(model.predict_proba({"Price": "980,5"}), expected[1:])

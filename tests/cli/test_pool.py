@@ -2,34 +2,15 @@
 
 import json
 import subprocess
-import uuid
 
 import numpy as np
 import pytest
 
+from tests.cli.partitions import publish_snapshot, write_partition
 from tests.support.commands import run_command
 from tests.support.reference import Dataset, compute_gap, compute_model_gap, read_dataset
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
-
-
-def write_partition(directory, row_counts, seed, *, is_marked=True):
-    """Write files with new names, as Spark does."""
-    paths = [
-        write_columns(directory / f"part-{index:05d}-{uuid.uuid4()}.parquet", build_columns(count, seed=(seed, index)))
-        for index, count in enumerate(row_counts)
-    ]
-    if is_marked:
-        (directory / "_SUCCESS").touch()
-    return paths
-
-
-def publish_snapshot(cluster, snapshot, *options):
-    result = run_command("retrain", snapshot, "--wait", "--state-directory", cluster.state_directory, *options)
-    assert result.returncode == 0, result.stderr
-    model = cluster.client.get_model()
-    assert (model.snapshot, model.coverage, model.missing_shards) == (snapshot, 1, [])
-    return model
 
 
 def test_workers_leave_and_join_while_file_names_change_every_hour(tmp_path, start_cluster):

@@ -3,8 +3,8 @@
 import pytest
 
 from detnewton import Model
-from tests.cli.test_pool import publish_snapshot, write_partition
-from tests.cli.test_train import train_model
+from tests.cli.partitions import publish_snapshot, write_partition
+from tests.cli.training import train_model
 from tests.support.commands import run_command
 
 

@@ -18,6 +18,7 @@ from pyarrow import fs
 from acceptance.processes import is_running
 from detnewton import Model
 from detnewton.storage.archive.index import VersionIndex
+from tests.cli.training import train_model
 from tests.support.commands import COMMAND, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -27,12 +28,6 @@ from tests.support.waiting import wait_until
 @pytest.fixture
 def output_path(tmp_path):
     return tmp_path / "model.json"
-
-
-def train_model(shard_path, output_path, *options):
-    result = run_command("train", shard_path, "--l2", "1e-4", "--output", output_path, *options)
-    assert result.returncode == 0, result.stderr
-    return Model.load(output_path), result
 
 
 def test_train_reaches_the_optimum_and_reports_each_round(tmp_path, output_path):

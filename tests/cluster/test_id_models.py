@@ -1,7 +1,5 @@
 """Id models on a real cluster with relays: retrains, the gate, decisions, pruning, the audit and backups."""
 
-import json
-
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -9,8 +7,9 @@ from scipy.special import expit
 
 from detnewton.client import NotFoundError
 from detnewton.errors import DetnewtonError
-from tests.support.commands import run_command
+from tests.support.commands import run_audit, run_command
 from tests.support.id_rows import write_table
+from tests.support.retrains import run_retrain
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
 
@@ -35,23 +34,17 @@ def data_directory(tmp_path):
     return tmp_path / "data"
 
 
-def run_retrain(client, hour, expected_state="published", **settings):
-    status = client.wait_for_retrain(client.submit_retrain(f"hour-{hour}", **settings))
+def check_retrain(client, hour, expected_state="published", **settings):
+    status = run_retrain(client, f"hour-{hour}", **settings)
     assert status.state == expected_state, status.reason
     return status
-
-
-def run_audit(directory):
-    result = run_command("audit", "--state-directory", directory, "--json")
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
 
 
 def test_only_final_points_are_versions_and_they_stay_until_they_are_pruned(data_directory, start_cluster, tmp_path):
     cluster = start_cluster(data_directory, "--workers", 2, "--relays", 1, replica_count=1)
     client, (rows, probabilities) = cluster.client, build_columns(0)
-    first, second = run_retrain(client, 1, **IDS), run_retrain(client, 2, window=2, **IDS)
-    candidate = run_retrain(client, 3, "candidate", publish=False, **IDS)
+    first, second = check_retrain(client, 1, **IDS), check_retrain(client, 2, window=2, **IDS)
+    candidate = check_retrain(client, 3, "candidate", publish=False, **IDS)
 
     assert [item.version for item in client.list_versions()] == [candidate.version, second.version, first.version]
     assert np.abs(client.get_model().predict_proba(rows) - probabilities).mean() < 0.05
@@ -83,11 +76,11 @@ def test_gate_scores_the_model_in_service_with_all_its_ids(data_directory, start
     def check_retrain(hour, expected_state, **settings):
         shards = [build_columns((hour, shard), is_inverted=hour == 5)[0] for shard in range(4)]
         margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
-        status = run_retrain(client, hour, expected_state, **settings)
+        status = check_retrain(client, hour, expected_state, **settings)
         assert status.gate.overall.current.log_loss == pytest.approx(np.logaddexp(0, margins).mean(), rel=1e-4)
         return status
 
-    run_retrain(client, 1, features=["x"])
+    check_retrain(client, 1, features=["x"])
     check_retrain(2, "published", cross=["ad:page"], bucket=["x"], **IDS)
     assert "the settings omit its column 'ad'" in check_retrain(3, "rejected", features=["x"]).reason
     check_retrain(3, "rejected", features=["x", "page"], ids=["page"])
@@ -112,14 +105,14 @@ def test_gate_publishes_rare_ids_and_rejects_default_values_of_id_fields(tmp_pat
     cluster = start_cluster(tmp_path / "data", "--workers", 2, "--ids", "ad,page,user,hour", replica_count=1)
     client = cluster.client
 
-    run_retrain(client, 1)
-    run_retrain(client, 2)
-    assert "'ad' has a default value: it is missing in 100%" in run_retrain(client, 3, "rejected").reason
-    assert "'page' has a default value: it is constant in 100%" in run_retrain(client, 4, "rejected").reason
-    run_retrain(client, 5, "rejected", id_l2=1e-6)
-    run_retrain(client, 5, window=4)
+    check_retrain(client, 1)
+    check_retrain(client, 2)
+    assert "'ad' has a default value: it is missing in 100%" in check_retrain(client, 3, "rejected").reason
+    assert "'page' has a default value: it is constant in 100%" in check_retrain(client, 4, "rejected").reason
+    check_retrain(client, 5, "rejected", id_l2=1e-6)
+    check_retrain(client, 5, window=4)
     assert {"hour-2", "hour-3", "hour-4"}.intersection(client.get_model().older_snapshots) == {"hour-2"}
-    last = run_retrain(client, 6, window=2)  # `user` has no effect on the labels.
+    last = check_retrain(client, 6, window=2)  # `user` has no effect on the labels.
     assert run_audit(cluster.state_directory)["replayed_count"] == last.version
 
 
@@ -134,18 +127,18 @@ def test_gate_publishes_a_healthy_hour_with_correlated_ids(tag_count, tmp_path, 
         (directory / "_SUCCESS").touch()
     client = start_cluster(tmp_path / "data", "--workers", 1, "--ids", "ad,page,tags", replica_count=1).client
 
-    run_retrain(client, 1)
-    run_retrain(client, 2)
+    check_retrain(client, 1)
+    check_retrain(client, 2)
 
 
 def test_gate_scores_a_categorical_column_that_has_become_an_id_field(data_directory, start_cluster):
     client = start_cluster(data_directory, "--workers", 1, replica_count=1).client
-    run_retrain(client, 1, categorical=["ad"], ids=["page"])
+    check_retrain(client, 1, categorical=["ad"], ids=["page"])
     shards = [build_columns((2, shard))[0] for shard in range(4)]
     margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
 
-    status = run_retrain(client, 2, "rejected", id_l2=0.1, **IDS)
-    swapped = run_retrain(client, 2, "rejected", l2=1, categorical=["ad", "page"])
+    status = check_retrain(client, 2, "rejected", id_l2=0.1, **IDS)
+    swapped = check_retrain(client, 2, "rejected", l2=1, categorical=["ad", "page"])
 
     assert status.reason.endswith("in service; its column 'ad' has become an id field")
     assert swapped.reason.endswith("in service; its column 'page' has become categorical")

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS
-from tests.consensus.test_damaged_database import CURRENT_VALUE, damage_database, write_setting
+from tests.consensus.databases import CURRENT_VALUE, damage_database, write_setting
 
 
 def test_database_that_is_damaged_between_comparisons_is_not_served(start_replica_set):

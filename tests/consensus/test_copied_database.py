@@ -22,8 +22,7 @@ from detnewton.storage.consensus.recovery import runner
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Resume, Wait, plan_start
 from detnewton.storage.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError
-from tests.consensus.replica_set import RequestError
-from tests.consensus.test_damaged_database import (
+from tests.consensus.databases import (
     CURRENT_VALUE,
     check_setting,
     damage_database,
@@ -31,6 +30,7 @@ from tests.consensus.test_damaged_database import (
     write_setting,
     write_until_snapshot,
 )
+from tests.consensus.replica_set import RequestError
 from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
 

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, parse_evicted_name
+from tests.consensus.members import leave_as_learner, list_voters
 from tests.consensus.replica_set import RequestError
-from tests.consensus.test_majority import leave_as_learner, list_voters
-from tests.consensus.test_recovery import check_version, write_versions
+from tests.consensus.versions import check_version, write_versions
 from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
 

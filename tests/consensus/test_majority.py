@@ -1,7 +1,6 @@
 """Only what a majority of the configured replicas holds is confirmed, with real etcd members."""
 
 import contextlib
-import json
 import socket
 import time
 from urllib.parse import urlsplit
@@ -13,31 +12,10 @@ from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX
 from detnewton.storage.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError
-from tests.consensus.replica_set import OPENER, RequestError
+from tests.consensus.members import leave_as_learner, list_voters
+from tests.consensus.replica_set import RequestError
 from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
-
-
-def list_voters(replicas, name):
-    members = replicas.call_member(name, "cluster/member/list")["members"]
-    return [member for member in members if not member.get("isLearner")]
-
-
-def leave_as_learner(replicas, name, sponsor):
-    """Send the admission request of the stopped replica `name`, as if it had crashed right afterwards."""
-    replica = replicas.replicas[name]
-    etcd_version = int(replicas.call_member(sponsor, "maintenance/status")["version"].split(".")[1])
-    body = {"caller": {"name": name, "url": replica.url}, "peer_url": replica.etcd_peer_url}
-    url = f"{replicas.replicas[sponsor].url}{ROUTE_PREFIX}admission"
-
-    def try_admission():
-        try:
-            OPENER.open(url, json.dumps(body | {"etcd_version": etcd_version}).encode(), 30).close()
-        except OSError:
-            return False
-        return True
-
-    wait_until(try_admission)
 
 
 def test_two_of_five_confirm_nothing_after_two_others_stopped_as_learners(start_replica_set):

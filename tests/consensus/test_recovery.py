@@ -12,21 +12,11 @@ from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.store import StoreUnavailableError
 from tests.consensus.replica_set import ReplicaSet, RequestError
+from tests.consensus.versions import check_version, write_versions
 from tests.support.commands import suspend_process
 from tests.support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
 MARKER = "a value that is easy to find on disk"
-
-
-def write_versions(replicas, name):
-    for version in range(2, 11):
-        replicas.write_version(name, version)
-
-
-def check_version(replicas, names, expected_version):
-    """The first read that succeeds must be right, so read before waiting for readiness."""
-    assert [replicas.read_version(name) for name in names] == [expected_version] * len(names)
-    replicas.wait_until_ready(names)
 
 
 def damage_disk(replicas, name, damage, old_copy):

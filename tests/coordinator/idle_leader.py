@@ -1,7 +1,9 @@
 """A leader in the test's process. An idle one runs no retrain, so that the test saves their rounds."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -60,3 +62,8 @@ async def publish_active_retrain(term, state=RetrainState.PUBLISHED, **fields):
         model = replace(commit.model, snapshot=retrain.request.snapshot.name, **fields)
         await term.save_commit(retrain, replace(commit, model=model), 0.0)
     return version
+
+
+async def run_step_at(schedule_runner, settings, now):
+    with patch("detnewton.nodes.coordinator.term.time", SimpleNamespace(time=lambda: now, monotonic=time.monotonic)):
+        await schedule_runner.run_step(settings, now)

@@ -15,3 +15,11 @@ def send_request(url, token, method="GET", body=None):
         response = error
     with response:
         return response.status, json.loads(response.read() or "null")
+
+
+def send_write(cluster, path, body=None, method="POST"):
+    return send_request(f"{cluster.urls[0]}/v1/{path}", cluster.operator_token, method, body)
+
+
+def read_revision(cluster):
+    return send_request(f"{cluster.urls[0]}/readyz", None)[1]["revision"]

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.coordinator.test_authority import write_snapshot
 from tests.support.deployment import run_deployment
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
+from tests.support.snapshot_files import write_snapshot
 from tests.support.waiting import wait_until
 
 ROW_COUNTS = {"a": 5000, "b": 5000, "tiny": 100}

@@ -5,7 +5,7 @@ import pytest
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.manifest import write_manifest
 from detnewton.formats.settings import DataSettings
-from tests.coordinator.test_snapshots import create_entries, create_files, get_names, run_listing
+from tests.support.listings import create_entries, create_files, get_names, run_listing
 
 
 @pytest.mark.parametrize("trust_listing", [True, False])

@@ -6,59 +6,24 @@ import shutil
 import signal
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.fingerprint import compute_sampled_fingerprint
 from detnewton.data.snapshots import find_files
+from tests.coordinator.retrain_checks import assert_optimal, wait_for_delay
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
-from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_file, write_manifest, write_snapshot
 from tests.support.waiting import wait_until
 
 POOL = ["--name", "pool-default"]
-
-
-def write_file(path, columns, compression="none"):
-    """Replace the file atomically. Without compression, its size does not depend on its values."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    options = {"compression": compression, "use_dictionary": False, "write_statistics": False}
-    pq.write_table(pa.table(columns), temporary_path := path.with_name(".temporary"), **options)
-    return temporary_path.replace(path)
-
-
-def write_snapshot(root, files):
-    paths = [write_file(root / "hour" / name, columns) for name, columns in files.items()]
-    (root / "hour/_SUCCESS").touch()
-    return paths
 
 
 def negate_cell(columns):
     values = columns["x1"].copy()
     values[len(values) // 3] *= -1
     return columns | {"x1": values}
-
-
-def write_manifest(snapshot, edit_manifest=lambda manifest: None):
-    assert run_command("manifest", snapshot, "--write").returncode == 0
-    manifest = json.loads((snapshot / "_manifest.json").read_text())
-    edit_manifest(manifest)
-    (snapshot / "_manifest.json").write_text(json.dumps(manifest))
-
-
-def wait_for_delay(client, retrain_id, cause):
-    status = wait_until(lambda: (item := client.get_retrain(retrain_id)).state not in ("pending", "running") and item)
-    if status.state == "delayed":
-        status = wait_until(lambda: cause in (item := client.get_retrain(retrain_id)).reason and item)
-    assert (status.state, status.rounds) == ("delayed", [])
-
-
-def assert_optimal(client, retrain_id, paths):
-    status = client.wait_for_retrain(retrain_id, timeout_seconds=60)
-    assert status.state == "published", status.reason
-    assert client.get_model().coverage == 1 and compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
 def build_manifest_entries(files):

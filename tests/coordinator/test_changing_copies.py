@@ -12,10 +12,10 @@ import pytest
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from tests.coordinator.test_authority import write_file, write_manifest, write_snapshot
 from tests.support.commands import COMMAND, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_file, write_manifest, write_snapshot
 from tests.support.waiting import wait_until
 
 FILE_COUNT, ROW_COUNT, RETRAIN_COUNT, FAULT_COUNT = 12, 1000, 3, 10

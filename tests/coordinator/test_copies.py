@@ -12,6 +12,7 @@ import pytest
 from tests.support.commands import run_command, suspend_process
 from tests.support.deployment import run_deployment
 from tests.support.reference import compute_model_gap
+from tests.support.retrains import run_retrain
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -44,8 +45,8 @@ def replace_content(path, source):
     assert path.stat().st_size == status.st_size
 
 
-def run_retrain(client, snapshot, **options):
-    return client.wait_for_retrain(client.submit_retrain(snapshot, gate=False, **options), timeout_seconds=60)
+def retrain_without_gate(client, snapshot, **options):
+    return run_retrain(client, snapshot, timeout_seconds=60, gate=False, **options)
 
 
 @pytest.mark.parametrize("manifest_kind", ["none", "shard", "file"])
@@ -59,7 +60,7 @@ def test_window_on_the_disks_of_a_pool_omits_the_stale_copies_of_an_older_hour(t
     with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
         wait_until(lambda: len(client.get_status().workers) == 2)
         for l2 in (1e-4, 1e-3):
-            status = run_retrain(client, "hour-2", window=2, l2=l2)
+            status = retrain_without_gate(client, "hour-2", window=2, l2=l2)
             assert status.state == "published", status.reason
             assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
@@ -83,7 +84,7 @@ def test_corrected_snapshot_waits_for_copies_that_are_equal_but_both_stale(tmp_p
     worker_options = [["--name", "pool-default", "--data-directory", tmp_path / disk] for disk in "ab"]
     with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
         wait_until(lambda: len(client.get_status().workers) == 2)
-        assert run_retrain(client, "hour-1").state == "published"
+        assert retrain_without_gate(client, "hour-1").state == "published"
         paths = write_hour(tmp_path / "data", 1)
         retrain_id = client.submit_retrain("hour-1", gate=False)
         wait_until(lambda: client.get_retrain(retrain_id).state in ("delayed", "published"))
@@ -121,12 +122,12 @@ def test_stale_copy_is_not_counted_until_the_other_holder_returns(tmp_path, star
         cluster.restart_node("replica-0")
         cluster.get_leader()
         wait_until(lambda: sum(item.state == "connected" for item in client.get_status().workers) == 2)
-        assert run_retrain(client, "hour-1", l2=1e-3).state == "published"
+        assert retrain_without_gate(client, "hour-1", l2=1e-3).state == "published"
         assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
         suspend_process(stale_holder)
         paths, *_ = (write_hour(tmp_path / disk, 2) for disk in ("data", "stale", "valid"))
-        assert run_retrain(client, "hour-2").state == "published"
+        assert retrain_without_gate(client, "hour-2").state == "published"
         assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
@@ -136,11 +137,11 @@ def test_cached_rows_match_the_newest_manifest(tmp_path, start_cluster, pool_opt
     paths = write_hour(tmp_path / "data", 1, stale_indices=range(4))
     corrected_paths = write_hour(tmp_path / "corrected", 1)
     client = start_cluster(tmp_path / "data", *pool_options, replica_count=1).client
-    assert run_retrain(client, "hour-1").state == "published"
+    assert retrain_without_gate(client, "hour-1").state == "published"
     for index in (1, 2):
         replace_content(paths[index], corrected_paths[index])
         write_manifest(tmp_path / "data/hour-1", manifest_kind)
-        assert run_retrain(client, "hour-1").state == "published"
+        assert retrain_without_gate(client, "hour-1").state == "published"
         assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
@@ -149,7 +150,7 @@ def test_shared_file_that_contradicts_the_manifest_is_invalid(tmp_path, start_cl
     write_hour(tmp_path / "data", 1)
     write_manifest(tmp_path / "data/hour-1", manifest_kind)
     write_hour(tmp_path / "data", 1, [1, 2], stale_indices=[1, 2])
-    status = run_retrain(start_cluster(tmp_path / "data", "--workers", 2, replica_count=1).client, "hour-1")
+    status = retrain_without_gate(start_cluster(tmp_path / "data", "--workers", 2, replica_count=1).client, "hour-1")
     assert status.state == "failed"
     assert "differs from the manifest's fingerprint" in status.reason
 
@@ -158,12 +159,12 @@ def test_backup_worker_does_not_reuse_the_rows_of_a_file_that_was_rewritten_with
     paths = write_hour(tmp_path / "data", 1, range(6), stale_indices=range(6))
     cluster = start_cluster(tmp_path / "data", "--workers", 3, replica_count=1)
     client = cluster.client
-    assert run_retrain(client, "hour-1").state == "published"
+    assert retrain_without_gate(client, "hour-1").state == "published"
     cluster.pause_node("worker-0")  # The other workers then cache its splits too.
-    assert run_retrain(client, "hour-1", l2=1e-3, warm_start=False).state == "published"
+    assert retrain_without_gate(client, "hour-1", l2=1e-3, warm_start=False).state == "published"
     cluster.resume_node("worker-0")
     write_hour(tmp_path / "data", 1, range(6))
-    assert run_retrain(client, "hour-1").state == "published"
+    assert retrain_without_gate(client, "hour-1").state == "published"
     cluster.pause_node("worker-0")
-    assert run_retrain(client, "hour-1", l2=1e-3).state == "published"
+    assert retrain_without_gate(client, "hour-1", l2=1e-3).state == "published"
     assert compute_model_gap(client.get_model(), paths) <= 1e-8

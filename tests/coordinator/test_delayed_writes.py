@@ -8,8 +8,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from detnewton.errors import DetnewtonError
-from tests.coordinator.plain_http import send_request
+from tests.coordinator.plain_http import read_revision, send_request, send_write
 from tests.support.commands import run_command
+from tests.support.retrains import publish_retrain
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
@@ -23,24 +24,10 @@ def data_directory(tmp_path):
     return tmp_path / "data"
 
 
-def run_retrain(client, snapshot, **settings):
-    status = client.wait_for_retrain(client.submit_retrain(snapshot, **settings), timeout_seconds=60)
-    assert status.state == "published", status.reason
-    return status
-
-
-def send_write(cluster, path, body=None, method="POST"):
-    return send_request(f"{cluster.urls[0]}/v1/{path}", cluster.operator_token, method, body)
-
-
-def read_revision(cluster):
-    return send_request(f"{cluster.urls[0]}/readyz", None)[1]["revision"]
-
-
 def test_reverts_in_a_paused_followers_socket_do_not_replace_a_newer_hour(start_cluster, data_directory):
     cluster = start_cluster(data_directory)
     client, leader = cluster.client, cluster.get_leader()
-    versions = [run_retrain(client, f"hour-{hour}").version for hour in (1, 2)]
+    versions = [publish_retrain(client, f"hour-{hour}").version for hour in (1, 2)]
     follower = next(replica for replica in client.get_status().replicas if replica.name != leader)
     cluster.pause_node(follower.name)
     repeated, abandoned = connections = [http.client.HTTPConnection(urlsplit(follower.url).netloc) for _ in versions]
@@ -52,7 +39,7 @@ def test_reverts_in_a_paused_followers_socket_do_not_replace_a_newer_hour(start_
     assert send_request(url, cluster.operator_token, "POST", {"version": versions[0]})[0] == 409
     url += "?revision=" + str(send_request(f"{cluster.get_node(leader)['url']}/readyz", None)[1]["revision"])
     assert send_request(url, cluster.operator_token, "POST", {"version": versions[0]})[0] == 200
-    newest = run_retrain(client, "hour-3")
+    newest = publish_retrain(client, "hour-3")
 
     cluster.resume_node(follower.name)
 
@@ -65,11 +52,11 @@ def test_reverts_in_a_paused_followers_socket_do_not_replace_a_newer_hour(start_
 def test_publication_with_an_outdated_revision_is_refused(start_cluster, data_directory):
     cluster = start_cluster(data_directory, replica_count=1)
     client = cluster.client
-    first = run_retrain(client, "hour-1")
+    first = publish_retrain(client, "hour-1")
     rejected = client.wait_for_retrain(client.submit_retrain("hour-2", l2=100))
     candidate = client.wait_for_retrain(client.submit_retrain("hour-2", publish=False))
     revision = read_revision(cluster)
-    newest = run_retrain(client, "hour-3")
+    newest = publish_retrain(client, "hour-3")
     for path, body in [
         ("models/revert", {"version": first.version}),
         ("models/promote", {"version": candidate.version}),
@@ -114,22 +101,22 @@ def test_waiting_succeeds_only_if_the_retrains_model_is_in_service(start_cluster
     def run_retrain_command(*arguments):
         return run_command("retrain", *arguments, "--wait", "--state-directory", cluster.state_directory)
 
-    good = run_retrain(client, "hour-1")
+    good = publish_retrain(client, "hour-1")
     (data_directory / "hour-1").rename(data_directory / ".good")
     write_shards(data_directory / "hour-1", shard_count=2, seed=9)
-    corrected = run_retrain(client, "hour-1")
+    corrected = publish_retrain(client, "hour-1")
     assert (corrected.id, corrected.attempt) == (good.id, 2) and corrected.version > good.version
     shutil.rmtree(data_directory / "hour-1")
     (data_directory / ".good").rename(data_directory / "hour-1")
     assert send_write(cluster, "retrains", {"snapshot": "hour-1"}) == (200, {"id": good.id})
     assert client.wait_for_retrain(good.id).version == client.get_model().version > corrected.version
 
-    run_retrain(client, "hour-1", l2=1e-3)
+    publish_retrain(client, "hour-1", l2=1e-3)
     assert send_write(cluster, "retrains", {"snapshot": "hour-1"})[0] == 409
     assert run_retrain_command("hour-1").returncode == 0
     assert client.get_model().retrain_id == good.id
 
-    withdrawn = run_retrain(client, "hour-2")
+    withdrawn = publish_retrain(client, "hour-2")
     result = run_retrain_command("hour-1")
     assert result.returncode == 1 and "no longer in service" in result.stderr and "published" not in result.stdout
     reverted = client.revert_model(good.version)
@@ -141,7 +128,7 @@ def test_waiting_succeeds_only_if_the_retrains_model_is_in_service(start_cluster
 
 def test_older_snapshot_or_another_label_replaces_the_model_only_on_request(start_cluster, data_directory):
     client = start_cluster(data_directory, replica_count=1).client
-    run_retrain(client, "hour-2")
+    publish_retrain(client, "hour-2")
     with pytest.raises(DetnewtonError, match="'hour-1' is older than 'hour-2'"):
         client.submit_retrain("hour-1", l2=1e-3)
     with pytest.raises(DetnewtonError, match="predicts the label 'label', not 'x0'"):
@@ -152,9 +139,9 @@ def test_older_snapshot_or_another_label_replaces_the_model_only_on_request(star
 def test_revert_restarts_the_running_retrain_against_the_model_in_service(start_cluster, data_directory):
     cluster = start_cluster(data_directory, replica_count=1)
     client = cluster.client
-    first = run_retrain(client, "hour-1")
+    first = publish_retrain(client, "hour-1")
     expected = client.wait_for_retrain(client.submit_retrain("hour-3", l2=100)).gate.overall.current
-    run_retrain(client, "hour-2", l2=100, gate=False, allow_older=True)
+    publish_retrain(client, "hour-2", l2=100, gate=False, allow_older=True)
     cluster.pause_node("shard-0")
     retrain_id = client.submit_retrain("hour-3")
     wait_until(lambda: client.get_retrain(retrain_id).progress)

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.coordinator.test_authority import write_snapshot
 from tests.support.deployment import run_deployment
+from tests.support.snapshot_files import write_snapshot
 from tests.support.waiting import wait_until
 
 

@@ -14,8 +14,8 @@ from detnewton.data.snapshots import find_shard_files
 from detnewton.data.stores import LOCAL_STORE
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from tests.coordinator.test_snapshots import create_entries, create_files, describe_shards, run_listing
 from tests.support.commands import run_command
+from tests.support.listings import create_entries, create_files, describe_shards, run_listing
 from tests.support.shards import build_columns, write_columns, write_shards
 
 

@@ -2,9 +2,10 @@
 
 import pytest
 
-from tests.coordinator.test_delayed_writes import run_retrain
-from tests.coordinator.test_repeated_requests import restore_history, write_hour
+from tests.coordinator.backups import restore_history
 from tests.support.deployment import run_deployment
+from tests.support.retrains import publish_retrain
+from tests.support.snapshot_files import write_hour
 
 RATE = 0.3
 WORKERS = [["--name", "pool-default"]]
@@ -18,12 +19,14 @@ def test_old_experiment_with_another_rate_does_not_shorten_a_long_window(tmp_pat
         write_hour(tmp_path / "data", hour, seed=hour)
     with run_deployment(tmp_path / "first", options, WORKERS) as client:
         for hour in default_hours:
-            run_retrain(client, f"hour-{hour}", negative_sampling_rate=RATE)
-        run_retrain(client, "hour-1", model="trial", negative_sampling_rate=0.2)
+            publish_retrain(client, f"hour-{hour}", negative_sampling_rate=RATE)
+        publish_retrain(client, "hour-1", model="trial", negative_sampling_rate=0.2)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
         for model in ("weekly", "default"):
-            status = run_retrain(client, "hour-4", model=model, window=5, allow_older=True, negative_sampling_rate=RATE)
+            status = publish_retrain(
+                client, "hour-4", model=model, window=5, allow_older=True, negative_sampling_rate=RATE
+            )
             assert list(status.skipped_snapshots) == expected
 
 
@@ -32,12 +35,12 @@ def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path):
     for hour in range(3):
         write_hour(tmp_path / "data", hour, seed=hour)
     with run_deployment(tmp_path / "first", options, WORKERS) as client:
-        version = run_retrain(client, "hour-0").version
-        run_retrain(client, "hour-1", negative_sampling_rate=0.5)
+        version = publish_retrain(client, "hour-0").version
+        publish_retrain(client, "hour-1", negative_sampling_rate=0.5)
         client.revert_model(version)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
-        assert list(run_retrain(client, "hour-2", window=3).skipped_snapshots) == ["hour-1"]
+        assert list(publish_retrain(client, "hour-2", window=3).skipped_snapshots) == ["hour-1"]
 
 
 def test_reverts_after_a_restore_keep_the_rates_of_their_snapshots(tmp_path):
@@ -46,12 +49,12 @@ def test_reverts_after_a_restore_keep_the_rates_of_their_snapshots(tmp_path):
         write_hour(tmp_path / "data", hour, seed=hour)
     with run_deployment(tmp_path / "first", options, WORKERS) as client:
         versions = [
-            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate).version
+            publish_retrain(client, f"hour-{hour}", negative_sampling_rate=rate).version
             for hour, rate in enumerate([RATE, 0.5, RATE])
         ]
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
         client.revert_model(versions[1])
         client.revert_model(versions[0])
-        status = run_retrain(client, "hour-3", window=3, negative_sampling_rate=RATE)
+        status = publish_retrain(client, "hour-3", window=3, negative_sampling_rate=RATE)
         assert list(status.skipped_snapshots) == ["hour-1"]

@@ -6,10 +6,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.coordinator.test_authority import write_snapshot
 from tests.support.deployment import run_deployment, run_node
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_snapshot
 from tests.support.waiting import wait_until
 
 RARELY_LISTING_WORKER = """

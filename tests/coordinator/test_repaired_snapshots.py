@@ -6,17 +6,18 @@ import pytest
 
 from detnewton.retrain import copies
 from tests.coordinator.idle_leader import run_leader
-from tests.coordinator.test_authority import write_file, write_manifest
-from tests.coordinator.test_snapshots import create_files
 from tests.support.deployment import run_deployment, run_node
+from tests.support.listings import create_files
+from tests.support.retrains import run_retrain
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_file, write_manifest
 from tests.support.waiting import wait_until_async
 
 SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
 
 
-def run_retrain(client, snapshot, **settings):
-    return client.wait_for_retrain(client.submit_retrain(snapshot, window=2, **settings), timeout_seconds=120)
+def retrain_two_snapshots(client, snapshot, **settings):
+    return run_retrain(client, snapshot, timeout_seconds=120, window=2, **settings)
 
 
 def write_hours(root, numbers=(1, 2)):
@@ -33,10 +34,10 @@ def test_failed_snapshot_enters_the_next_window_after_a_repair_on_its_workers_di
     write_file(path := disk / "hour-1/part/0.parquet", columns | {"label": columns["label"] + 2})
     workers = [["--name", "part", "--data-directory", disk]]
     with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
-        failed = run_retrain(client, "hour-1")
+        failed = retrain_two_snapshots(client, "hour-1")
         assert failed.state == "failed" and failed.is_input_error and "label" in failed.reason, failed.reason
         write_file(path, columns)
-        status = run_retrain(client, "hour-2")
+        status = retrain_two_snapshots(client, "hour-2")
         assert status.state == "published", status.reason
         assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
 
@@ -77,8 +78,8 @@ def test_failed_snapshot_that_is_still_damaged_is_replaced_by_the_next_older_one
         columns = {name: cells for name, cells in build_columns(seed=9).items() if name != "x1"}
         write_file(tmp_path / "data/hour-2/part/1.parquet", columns)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
-    assert run_retrain(client, "hour-2").state == "failed"
-    status = run_retrain(client, "hour-3")
+    assert retrain_two_snapshots(client, "hour-2").state == "failed"
+    status = retrain_two_snapshots(client, "hour-3")
     assert (status.state, list(status.skipped_snapshots)) == ("published", ["hour-2"])
     assert client.get_model().older_snapshots == ["hour-1"]
 
@@ -91,9 +92,9 @@ def test_rejected_snapshot_enters_the_next_window_after_a_rewrite_that_the_root_
     write_file(path := disk / "hour-2/part/0.parquet", columns | lost_clicks)
     workers = [["--name", "part", "--data-directory", disk]]
     with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
-        assert run_retrain(client, "hour-1").state == "published"
-        assert run_retrain(client, "hour-2").state == "rejected"
-        assert "clicks are missing" in run_retrain(client, "hour-3").skipped_snapshots["hour-2"]
+        assert retrain_two_snapshots(client, "hour-1").state == "published"
+        assert retrain_two_snapshots(client, "hour-2").state == "rejected"
+        assert "clicks are missing" in retrain_two_snapshots(client, "hour-3").skipped_snapshots["hour-2"]
         write_file(path, columns)
         status = client.wait_for_retrain(client.submit_retrain("hour-4", window=3), timeout_seconds=120)
         assert (status.state, status.skipped_snapshots) == ("published", {})

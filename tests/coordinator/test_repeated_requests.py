@@ -8,17 +8,12 @@ from detnewton.control import outcomes
 from detnewton.control.errors import ApiError
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator import operations
+from tests.coordinator.backups import restore_history
 from tests.coordinator.idle_leader import list_running_ids, publish_active_retrain, run_idle_leader, submit_snapshot
-from tests.coordinator.test_delayed_writes import run_retrain
-from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
-from tests.support.shards import build_columns, write_columns
+from tests.support.retrains import publish_retrain
+from tests.support.snapshot_files import write_hour
 from tests.support.waiting import wait_until
-
-
-def write_hour(root, hour, seed):
-    write_columns(root / f"hour-{hour}/part.parquet", build_columns(seed=seed))
-    (root / f"hour-{hour}/_SUCCESS").touch()
 
 
 @pytest.mark.parametrize("damaged_hour", [0, 2])
@@ -28,21 +23,14 @@ def test_damaged_entry_does_not_block_a_new_hour_after_a_revert(tmp_path, damage
     for hour in range(4):
         write_hour(root, hour, seed=hour)
     with run_deployment(tmp_path / "first", options, workers) as client:
-        versions = [run_retrain(client, f"hour-{hour}").version for hour in range(3)]
+        versions = [publish_retrain(client, f"hour-{hour}").version for hour in range(3)]
         client.revert_model(versions[1])
     paths = (path for path in tmp_path.glob("state/**/history/**/*") if path.is_file() and "blobs" not in path.parts)
     [path] = (path for path in paths if path.name.split(".")[0].lstrip("0") == str(versions[damaged_hour]))
     path.write_bytes(path.read_bytes()[::-1])
     with run_deployment(tmp_path / "second", options, workers) as client:
-        run_retrain(client, "hour-3")
+        publish_retrain(client, "hour-3")
         assert client.get_model().snapshot == "hour-3"
-
-
-def restore_history(tmp_path):
-    arguments = ["--state-directory", tmp_path / "first/state/replica-0", "--output", tmp_path / "backup"]
-    assert run_command("backup", *arguments).returncode == 0
-    arguments = ["--data-directory", tmp_path / "restored/replica-0", "--minimum-version", 60]
-    assert run_command("restore", tmp_path / "backup", *arguments).returncode == 0
 
 
 def test_repetition_after_a_restore_keeps_a_revert_even_if_files_or_options_differ(tmp_path):
@@ -51,7 +39,7 @@ def test_repetition_after_a_restore_keeps_a_revert_even_if_files_or_options_diff
     for hour in range(3):
         write_hour(root, hour, seed=hour)
     with run_deployment(tmp_path / "first", options, workers) as client:
-        older, newer = (run_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))
+        older, newer = (publish_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))
         client.revert_model(older.version)
     restore_history(tmp_path)
     shutil.rmtree(root / "hour-0")
@@ -64,7 +52,7 @@ def test_repetition_after_a_restore_keeps_a_revert_even_if_files_or_options_diff
         with pytest.raises(DetnewtonError, match="--allow-older"):
             client.submit_retrain("hour-2", window=3)
         assert (client.get_model().snapshot, client.get_status().retrain) == ("hour-1", None)
-        assert run_retrain(client, "hour-2", window=3, allow_older=True).id == newer.id
+        assert publish_retrain(client, "hour-2", window=3, allow_older=True).id == newer.id
         assert client.get_model().snapshot == "hour-2"
 
 
@@ -74,9 +62,9 @@ def test_repetition_after_a_restore_keeps_the_retrain_that_followed_a_revert(tmp
     for hour in range(3):
         write_hour(root, hour, seed=hour)
     with run_deployment(tmp_path / "first", options, workers) as client:
-        older, _ = (run_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))
+        older, _ = (publish_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))
         client.revert_model(older.version)
-        run_retrain(client, "hour-1", window=3, l2=1e-3, allow_older=True)
+        publish_retrain(client, "hour-1", window=3, l2=1e-3, allow_older=True)
     restore_history(tmp_path)
     shutil.rmtree(root / "hour-0")
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:

@@ -2,31 +2,31 @@
 
 import os
 
-from tests.coordinator.test_authority import write_file, write_snapshot
-from tests.coordinator.test_delayed_writes import run_retrain
 from tests.support.reference import compute_model_gap
+from tests.support.retrains import publish_retrain
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_file, write_snapshot
 
 
 def test_repeated_retrain_reads_a_file_that_was_replaced_with_its_size_and_time(tmp_path, start_cluster):
     columns = build_columns()
     (path,) = write_snapshot(tmp_path / "data", {"part.parquet": columns})
     client = start_cluster(tmp_path / "data", replica_count=1).client
-    first = run_retrain(client, "hour", gate=False)
+    first = publish_retrain(client, "hour", gate=False)
     assert compute_model_gap(client.get_model(), [path]) <= 1e-8
 
     original = path.stat()
     write_file(path, columns | {"x0": -columns["x0"]})
     os.utime(path, ns=(original.st_atime_ns, original.st_mtime_ns))
     assert path.stat().st_size == original.st_size
-    second = run_retrain(client, "hour", gate=False)
+    second = publish_retrain(client, "hour", gate=False)
     assert compute_model_gap(client.get_model(), [path]) <= 1e-8
     assert (second.id, second.follow_up_id, second.attempt) == (first.id, first.id, 2)
-    assert run_retrain(client, "hour", gate=False).version == second.version
+    assert publish_retrain(client, "hour", gate=False).version == second.version
 
     reverted = client.revert_model(first.version)
     path.chmod(0o600)
-    assert run_retrain(client, "hour", gate=False).version == second.version
+    assert publish_retrain(client, "hour", gate=False).version == second.version
     assert client.get_model().version == reverted.version
 
 
@@ -36,7 +36,7 @@ def test_follow_up_does_not_publish_less_coverage_than_the_model_in_service(tmp_
     client = start_cluster(
         tmp_path / "data", "--workers=1", "--set=snapshots.max_shard_rows=2000", replica_count=1
     ).client
-    run_retrain(client, "hour", gate=False)
+    publish_retrain(client, "hour", gate=False)
     content, original = path.read_bytes(), path.stat()
     for data, expected_state in (bytes(len(content)), "failed"), (content, "published"):
         path.write_bytes(data)

@@ -15,7 +15,7 @@ from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.status import read_cluster_status
 from tests.coordinator.idle_leader import build_request
-from tests.observability.test_metrics import parse_samples
+from tests.support.prometheus import parse_samples
 from tests.support.waiting import wait_until_async
 
 

@@ -1,8 +1,9 @@
 """Which of the other models' sampling rates a window uses."""
 
-from tests.coordinator.test_delayed_writes import run_retrain
-from tests.coordinator.test_repeated_requests import restore_history, write_hour
+from tests.coordinator.backups import restore_history
 from tests.support.deployment import run_deployment
+from tests.support.retrains import publish_retrain
+from tests.support.snapshot_files import write_hour
 
 
 def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
@@ -12,10 +13,10 @@ def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
         for hour, rate in enumerate([0.2, 0.1, 0.2]):
             write_hour(root, hour, seed=hour)
             for model in ("default", "daily") if hour == 0 else ("default",):
-                run_retrain(client, f"hour-{hour}", model=model, negative_sampling_rate=rate)
+                publish_retrain(client, f"hour-{hour}", model=model, negative_sampling_rate=rate)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
-        status = run_retrain(client, "hour-2", model="daily", window=3, negative_sampling_rate=0.2)
+        status = publish_retrain(client, "hour-2", model="daily", window=3, negative_sampling_rate=0.2)
     assert list(status.skipped_snapshots) == ["hour-1"]
 
 
@@ -24,9 +25,9 @@ def test_model_that_never_set_a_rate_does_not_state_those_of_another(tmp_path):
     for hour in range(3):
         write_hour(root, hour, seed=hour)
     with run_deployment(tmp_path, ["--data", root, "--no-gate"], [["--name", "pool-default"]]) as client:
-        run_retrain(client, "hour-0", negative_sampling_rate=0.1)
-        run_retrain(client, "hour-1", model="ranking")
-        assert not run_retrain(client, "hour-2", window=3, negative_sampling_rate=0.1).skipped_snapshots
+        publish_retrain(client, "hour-0", negative_sampling_rate=0.1)
+        publish_retrain(client, "hour-1", model="ranking")
+        assert not publish_retrain(client, "hour-2", window=3, negative_sampling_rate=0.1).skipped_snapshots
 
 
 def test_rates_outlast_the_records_and_a_snapshot_of_another_form(tmp_path):
@@ -35,13 +36,13 @@ def test_rates_outlast_the_records_and_a_snapshot_of_another_form(tmp_path):
     with run_deployment(tmp_path / "first", options, workers) as client:
         for hour, rate in enumerate([1.0, 1.0, 0.1, 0.1]):
             write_hour(root, hour, seed=hour)
-            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
+            publish_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
         write_hour(root, "3-fixed", seed=9)  # Its name has another form.
-        run_retrain(client, "hour-3-fixed", allow_older=True, negative_sampling_rate=0.1)
+        publish_retrain(client, "hour-3-fixed", allow_older=True, negative_sampling_rate=0.1)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
-        status = run_retrain(client, "hour-3", model="challenger", window=4, negative_sampling_rate=0.1)
+        status = publish_retrain(client, "hour-3", model="challenger", window=4, negative_sampling_rate=0.1)
         assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]
-        assert not run_retrain(client, "hour-3", model="other", window=4, offset="x0").skipped_snapshots
-        status = run_retrain(client, "hour-3", allow_older=True, window=4, negative_sampling_rate=0.1)
+        assert not publish_retrain(client, "hour-3", model="other", window=4, offset="x0").skipped_snapshots
+        status = publish_retrain(client, "hour-3", allow_older=True, window=4, negative_sampling_rate=0.1)
         assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]

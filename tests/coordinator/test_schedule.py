@@ -2,21 +2,14 @@
 
 import asyncio
 import threading
-import time
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.nodes.coordinator import listing, runner, schedule
-from tests.coordinator.idle_leader import run_leader
+from tests.coordinator.idle_leader import run_leader, run_step_at
 from tests.support.waiting import wait_until_async
-
-
-async def run_step_at(schedule_runner, settings, now):
-    with patch("detnewton.nodes.coordinator.term.time", SimpleNamespace(time=lambda: now, monotonic=time.monotonic)):
-        await schedule_runner.run_step(settings, now)
 
 
 @pytest.fixture

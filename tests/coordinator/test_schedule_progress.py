@@ -11,8 +11,7 @@ import pytest
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.nodes.coordinator import schedule, series, storage_timeout
-from tests.coordinator.idle_leader import run_leader
-from tests.coordinator.test_schedule import run_step_at
+from tests.coordinator.idle_leader import run_leader, run_step_at
 from tests.support.waiting import wait_until, wait_until_async
 
 DATED_NAMES = [f"2027-01-08T{hour:02}" for hour in range(3, 9)]

@@ -15,38 +15,12 @@ from detnewton.data.listing import DataLocation, compute_listing_digest, list_sn
 from detnewton.data.manifest import write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
-from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import DataSettings, RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator.listing import identify_files
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.window import list_window
 from detnewton.verdicts.ledger import Verdict
-
-
-def create_files(directory, *names):
-    for name in names:
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(b"" if name.endswith("_SUCCESS") else b"rows")
-
-
-def create_entries(*shards, **fields):
-    return [ManifestEntry(shard=shard, row_count=50, weight_sum=50, **fields) for shard in shards]
-
-
-def run_listing(config, snapshot="hour-1", *, marker="", manifest=(), **settings):
-    spec = RetrainSpec(snapshot=snapshot, manifest=list(manifest), settings=TrainingSettings(**settings))
-    return list_window(config, spec, marker)
-
-
-def get_names(listing):
-    return [snapshot.catalog.snapshot for snapshot in listing.snapshots]
-
-
-def describe_shards(config, *arguments, **options):
-    """Return each shard's file count (None if the workers must list it), and its exact row count or its bound."""
-    return {
-        shard.shard: (shard.files and len(shard.files), "<=" if shard.is_upper_bound else "==", shard.size.row_count)
-        for shard in run_listing(config, *arguments, **options).snapshots[0].catalog.shards
-    }
+from tests.support.listings import create_entries, create_files, describe_shards, get_names, run_listing
 
 
 def test_late_shard_counts_at_its_upper_bound(tmp_path):

@@ -8,11 +8,12 @@ from functools import partial
 import pytest
 
 from detnewton.formats.settings import TimingSettings
-from tests.coordinator.test_authority import assert_optimal, wait_for_delay, write_snapshot
+from tests.coordinator.retrain_checks import assert_optimal, wait_for_delay
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_snapshot
 from tests.support.waiting import wait_until
 
 SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]

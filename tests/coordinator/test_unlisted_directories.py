@@ -5,7 +5,7 @@ import pytest
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.nodes.coordinator import series
-from tests.coordinator.test_snapshots import create_files, get_names, run_listing
+from tests.support.listings import create_files, get_names, run_listing
 
 
 def list_with_error(tmp_path, monkeypatch, cause, **settings):

@@ -11,7 +11,7 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import series
 from detnewton.nodes.coordinator.window import list_window
-from tests.coordinator.test_snapshots import create_files, get_names
+from tests.support.listings import create_files, get_names
 
 
 def create_snapshots(root, names):

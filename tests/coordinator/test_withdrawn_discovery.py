@@ -11,8 +11,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.commands import ResetWatermark
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator import operations, schedule
-from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
-from tests.coordinator.test_schedule import run_step_at
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, run_step_at, submit_snapshot
 from tests.support.commands import run_command
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until

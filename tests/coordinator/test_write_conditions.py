@@ -8,9 +8,9 @@ import pytest
 
 from detnewton import Client
 from detnewton.errors import DetnewtonError
-from tests.coordinator.plain_http import send_request
-from tests.coordinator.test_delayed_writes import read_revision, run_retrain, send_write
+from tests.coordinator.plain_http import read_revision, send_request, send_write
 from tests.support.commands import run_command
+from tests.support.retrains import publish_retrain
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -60,13 +60,13 @@ def get_worker_name(cluster):
 
 def test_schedule_does_not_change_a_label(cluster, write_snapshot):
     client = cluster.client
-    run_retrain(client, "hour-1", model="sales", label="sale")
+    publish_retrain(client, "hour-1", model="sales", label="sale")
     status, answer = put_schedule(cluster, "sales", enabled=True)
     assert status == 409 and "[models.sales.training]" in answer["message"]
 
-    run_retrain(client, "hour-1")
+    publish_retrain(client, "hour-1")
     assert put_schedule(cluster, enabled=True, interval_seconds=0.1)[0] == 200
-    changed = run_retrain(client, "hour-1", label="sale", allow_label_change=True)
+    changed = publish_retrain(client, "hour-1", label="sale", allow_label_change=True)
     write_snapshot("hour-2")
     assert client.wait_for_model(changed.version, timeout_seconds=2) is None
     assert "its schedule would train on 'label'" in client.get_status().problems[0].cause
@@ -75,18 +75,18 @@ def test_schedule_does_not_change_a_label(cluster, write_snapshot):
 def test_another_models_label_changes_no_id(start_pool, write_snapshot):
     client = start_pool("--no-gate").client
     write_snapshot("hour-2")
-    first, second = run_retrain(client, "hour-1"), run_retrain(client, "hour-2")
+    first, second = publish_retrain(client, "hour-1"), publish_retrain(client, "hour-2")
     reverted = client.revert_model(first.version)
-    run_retrain(client, "hour-1", model="sales", label="sale")
+    publish_retrain(client, "hour-1", model="sales", label="sale")
     assert client.submit_retrain("hour-2") == second.id
     assert client.get_status().retrain is None and client.get_model() == reverted
     write_snapshot("hour-3")
-    assert "sale" not in client.get_model(run_retrain(client, "hour-3").version).feature_names
+    assert "sale" not in client.get_model(publish_retrain(client, "hour-3").version).feature_names
 
 
 def test_pause_ends_the_schedules_pending_retrain_until_it_resumes(cluster, write_snapshot):
     client = cluster.client
-    first = run_retrain(client, "hour-1", logical_time=0)  # The schedule orders its constant name by the due time.
+    first = publish_retrain(client, "hour-1", logical_time=0)  # The schedule orders its constant name by the due time.
     schedule = {"enabled": True, "snapshot_pattern": "hour-2", "interval_seconds": 1e9}
     put_schedule(cluster, **schedule)
     retrain_id = wait_until(lambda: get_schedule(cluster).last_retrain_id)
@@ -103,7 +103,7 @@ def test_delayed_first_copy_of_a_submission_undoes_nothing(cluster, write_snapsh
     client = cluster.client
     for name in ("hour-2", "hour-3", "hour-4"):
         write_snapshot(name)
-    first, _ = run_retrain(client, "hour-1"), run_retrain(client, "hour-2")
+    first, _ = publish_retrain(client, "hour-1"), publish_retrain(client, "hour-2")
 
     def send_submission(revision, snapshot, **settings):
         query = "" if revision is None else f"?revision={revision}"
@@ -114,7 +114,7 @@ def test_delayed_first_copy_of_a_submission_undoes_nothing(cluster, write_snapsh
     assert send_submission(revision, "hour-2") == send_submission(revision, "hour-3") == 409
     assert send_submission(None, "hour-2") == 409
     revision = read_revision(cluster)
-    newest = run_retrain(client, "hour-3")
+    newest = publish_retrain(client, "hour-3")
     assert send_submission(revision, "hour-3") == send_submission(revision, "hour-1", allow_older=True) == 409
     assert send_submission(None, "hour-1", allow_older=True) == 409
     assert send_write(cluster, "models/revert", {"version": first.version})[0] == 409
@@ -146,7 +146,7 @@ def test_cancellation_and_resubmission_survive_the_completion_of_the_snapshot(cl
 
 
 def test_pending_retrains_of_unordered_names_keep_the_order_of_their_requests(cluster, write_snapshot):
-    run_retrain(cluster.client, "hour-1")
+    publish_retrain(cluster.client, "hour-1")
     retrain_ids = {name: cluster.client.submit_retrain(name, allow_older=True) for name in ("Mon-23", "Tue-00")}
     for name, retrain_id in retrain_ids.items():
         write_snapshot(name)
@@ -156,7 +156,7 @@ def test_pending_retrains_of_unordered_names_keep_the_order_of_their_requests(cl
 def test_repeated_pending_request_adds_its_permission(cluster, write_snapshot):
     client = cluster.client
     retrain_id = client.submit_retrain("hour-2", label="sale")
-    run_retrain(client, "hour-1")
+    publish_retrain(client, "hour-1")
     assert client.submit_retrain("hour-2", label="sale", allow_label_change=True) == retrain_id
     write_snapshot("hour-2")
     assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
@@ -164,7 +164,7 @@ def test_repeated_pending_request_adds_its_permission(cluster, write_snapshot):
 
 def test_label_is_kept_if_the_request_that_allowed_its_change_is_cancelled(cluster):
     client = cluster.client
-    first = run_retrain(client, "hour-1")
+    first = publish_retrain(client, "hour-1")
     cluster.pause_node(get_worker_name(cluster))
     allowed_id = client.submit_retrain("hour-1", label="sale", allow_label_change=True)
     other_id = client.submit_retrain("hour-1", label="sale", l2=0.01)
@@ -210,7 +210,7 @@ def test_promotion_ends_older_retrains_and_the_advice_to_override_them(start_poo
     client = start_pool("--features=x*").client
     for name in ("hour-2", "hour-4"):
         write_snapshot(name)
-    run_retrain(client, "hour-1")
+    publish_retrain(client, "hour-1")
     rejected = client.wait_for_retrain(client.submit_retrain("hour-2", l2=100))
     assert rejected.state == "rejected" and client.get_status().problems
     pending_id = client.submit_retrain("hour-3")
@@ -224,8 +224,8 @@ def test_promotion_ends_older_retrains_and_the_advice_to_override_them(start_poo
 
 def test_revert_leaves_the_record_of_a_later_attempt(start_pool, write_snapshot):
     client = start_pool("--features=x*").client
-    poor = run_retrain(client, "hour-1", l2=100)
-    run_retrain(client, "hour-1")
+    poor = publish_retrain(client, "hour-1", l2=100)
+    publish_retrain(client, "hour-1")
     assert client.wait_for_retrain(client.submit_retrain("hour-1", l2=100)).state == "rejected"
     assert client.revert_model(poor.version).l2 == 100
     assert client.get_retrain(poor.id).state == "rejected"
@@ -265,13 +265,13 @@ def test_client_changes_schedules_and_sends_numpy_values(cluster):
     assert [item.get_schedule().settings.interval_seconds for item in (client, cluster.client)] == [7, 3600]
     assert client.reset_schedule().settings.interval_seconds == 3600
     assert client.preload_snapshot("hour-1").preloaded_snapshot == "hour-1"
-    status = run_retrain(client, np.str_("hour-1"), l2=np.float64(0.5), features=np.array(["x0", "x1"]))
+    status = publish_retrain(client, np.str_("hour-1"), l2=np.float64(0.5), features=np.array(["x0", "x1"]))
     assert client.revert_model(np.int64(status.version)).l2 == 0.5
 
 
 def test_configured_label_is_no_feature_and_no_part_of_the_id(start_pool):
     client = start_pool('--set=models.sales={training={label="sale"}}').client
-    status = run_retrain(client, "hour-1")
+    status = publish_retrain(client, "hour-1")
     assert "sale" not in client.get_model().feature_names
     assert client.submit_retrain("hour-1", reserved_columns=[]) == status.id
     assert client.submit_retrain("hour-1", reserved_columns=["sale"]) != status.id

@@ -9,7 +9,7 @@ from detnewton.api import ConnectionState, ForgetRequest
 from detnewton.control import commands, outcomes
 from detnewton.control.errors import ApiError
 from detnewton.retrain.messages import WorkerIdentity
-from tests.coordinator.test_write_sequences import Reference, Simulation, run_simulation
+from tests.coordinator.write_simulation import Reference, Simulation, run_simulation
 from tests.support.waiting import wait_until_async
 
 

@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 from detnewton import Client
 from tests.support.cluster import RunningCluster
 from tests.support.commands import run_command
+from tests.support.retrains import run_retrain
 from tests.support.shards import build_columns, write_columns, write_shards
 
 HOUR_COUNT = 10
@@ -35,10 +36,6 @@ def cluster(tmp_path, start_cluster):
     write_columns(tmp_path / "data" / SNAPSHOTS[-1] / "shard-0.parquet", columns)
     (tmp_path / "data" / SNAPSHOTS[-1] / "_SUCCESS").touch()
     return start_cluster(tmp_path / "data", "--workers", 2, replica_count=1)
-
-
-def run_retrain(client, snapshot, **settings):
-    return client.wait_for_retrain(client.submit_retrain(snapshot, **settings))
 
 
 def test_rejection_revert_override_and_staleness(cluster, page):

@@ -8,8 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.loading import check_batch_bytes
-from tests.data.test_long_texts import DOCUMENTED_OVERHEAD_BYTES, measure_allocated_bytes
-from tests.data.test_memory_limit import build_source
+from tests.data.long_texts import DOCUMENTED_OVERHEAD_BYTES, measure_allocated_bytes
+from tests.support.split_sources import build_source
 
 MEMORY_LIMIT = 10**8
 

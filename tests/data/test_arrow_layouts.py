@@ -12,11 +12,12 @@ from detnewton.data import arrow_batches, arrow_vectors, tables
 from detnewton.data.data_file import DataFile
 from detnewton.data.loading import check_batch_bytes
 from detnewton.formats.settings import DataSettings
-from tests.data.test_long_texts import COLUMNS, ROW_COUNT, WRITERS, measure_peak_bytes
-from tests.data.test_memory_limit import build_source, write_batches
-from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.data.test_unmeasured_memory import upload_source
+from tests.data.buckets import upload_source
+from tests.data.long_texts import COLUMNS, ROW_COUNT, WRITERS, measure_peak_bytes
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.split_sources import build_source, write_batches
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 MEMORY_LIMIT = 10**9
 VECTORS = pa.array([None] * 3 + [[1.0] * 7] * (ROW_COUNT - 3))
@@ -69,14 +70,14 @@ def test_batch_is_read_if_its_offsets_are_outside_the_elements(tmp_path, monkeyp
 
 
 @WRITERS
-def test_remote_batches_are_read_if_the_examined_ones_have_no_vector(tmp_path, bucket, create_writer):  # noqa: F811
+def test_remote_batches_are_read_if_the_examined_ones_have_no_vector(tmp_path, bucket, create_writer):
     path = write_batches(tmp_path / "a.arrow", {"v": pa.array([None] * 20 + [[1.0] * 7])}, 1, create_writer)
     assert read_vector_lengths(upload_source(bucket, path)) == {"v": 7}
 
 
 @pytest.mark.parametrize("compression", [None, "lz4"])
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_remote_stream_is_measured_after_many_dictionaries(tmp_path, bucket, compression, is_replaced):  # noqa: F811
+def test_remote_stream_is_measured_after_many_dictionaries(tmp_path, bucket, compression, is_replaced):
     """Each of the 20 batches has 230 KB."""
 
     def build_batch(index):
@@ -97,7 +98,7 @@ def write_text_columns(path, column_count, create_writer=pa.ipc.new_file):
 
 
 @WRITERS
-def test_lengths_of_remote_buffers_are_requested_concurrently(tmp_path, bucket, monkeypatch, create_writer):  # noqa: F811
+def test_lengths_of_remote_buffers_are_requested_concurrently(tmp_path, bucket, monkeypatch, create_writer):
     def await_other_requests(file, start, stop):
         if stop - start == 8 and start > first_buffer_stop and next(counter) < barrier.parties:
             barrier.wait(20)
@@ -112,14 +113,14 @@ def test_lengths_of_remote_buffers_are_requested_concurrently(tmp_path, bucket, 
 
 
 @expect_known_issue("the uncompressed length of each large text buffer of a sampled batch takes a request")
-def test_request_count_does_not_grow_with_the_text_columns(tmp_path, bucket):  # noqa: F811
+def test_request_count_does_not_grow_with_the_text_columns(tmp_path, bucket):
     check_batch_bytes(upload_source(bucket, write_text_columns(tmp_path / "a.arrow", 20)), MEMORY_LIMIT, [])
     request_count = len(bucket.proxy.pop_requests())
     check_expectation(request_count < 20, f"{request_count} requests")
 
 
 @expect_known_issue("the header of each dictionary before the second batch takes a serial request")
-def test_request_count_does_not_grow_with_the_dictionaries(tmp_path, bucket):  # noqa: F811
+def test_request_count_does_not_grow_with_the_dictionaries(tmp_path, bucket):
     """Each of the 40 dictionaries has over 64 KiB, so no two headers share a request."""
     values = pa.array(range(10**9, 10**9 + 6000)).cast(pa.string())
     column = pa.DictionaryArray.from_arrays(np.zeros(1000, np.int16), values)

@@ -9,27 +9,12 @@ import pytest
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.data.scans import MemoryPolicy
 from detnewton.nodes.worker.refresh import SummaryRefresh
-from detnewton.objective.basis import Basis
-from detnewton.objective.penalty import Penalty
-from detnewton.optimizer.reference import CurvatureModel
-from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import SummarizedRows
-from detnewton.optimizer.task import Frame
-from tests.data.test_pipeline import COLUMNS, used_byte_counts, write_sources
+from tests.support.pipelines import COLUMNS, set_anchor, write_sources
 from tests.support.waiting import wait_until
-
-__all__ = ["used_byte_counts"]
 
 MEMORY_LIMIT = 4 * 10**6
 ROW_COUNTS = [5000] * 40
-
-
-def set_anchor(pipeline, intercept):
-    basis, penalty = Basis(np.zeros(8), np.full(8, 0.5), np.full(8, 0.3)), Penalty(np.zeros(9), np.zeros(9))
-    model = CurvatureModel(Frame(basis=basis, penalty=penalty, group_shares={"": 1.0}, mean_curvature=0.2), None)
-    point = np.append(np.zeros(8), intercept)
-    pipeline.set_policy(MemoryPolicy.SUMMARIZE, lambda: Anchor(point, model))
-    return point
 
 
 def scan_splits(pipeline, indices):

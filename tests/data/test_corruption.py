@@ -26,9 +26,9 @@ from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
-from tests.data.test_memory_limit import build_source, write_batches
 from tests.support.loading import load_shard
 from tests.support.models import build_encoded_model
+from tests.support.split_sources import build_source, write_batches
 
 ROW_COUNT, FLIP_COUNT = 60, 250
 TIMEOUT_SECONDS, MAX_DATA_BYTES = 900, 4 * 2**30

@@ -19,15 +19,11 @@ from detnewton.data.table_file import SPAN_ROW_COUNT
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect, DataSettings
+from tests.data.csv_files import read_texts, write_file
 
 CLEAN = "x,note,label\n0.5,first,1\n-1.265,second,0\n3,third,1\n4.25,fourth,0\n"
 CLEAN_ROWS = [(0.5, 1), (-1.265, 0), (3, 1), (4.25, 0)]
 BACKSLASH_DIALECT = {"escapechar": "\\", "doublequote": False, "quoting": csv.QUOTE_NONNUMERIC}
-
-
-def write_file(directory, content, name="rows.csv"):
-    (directory / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-    return find_files(str(directory / name))[0]
 
 
 def read_rows(file, names=("x", "label"), **dialect):
@@ -290,11 +286,6 @@ def test_backslashes_that_all_come_in_pairs_need_the_option(tmp_path):
     assert read_texts(file, "site", escapes="none") == [r"EU\\sales, north", r"a\\b"]
     assert read_texts(file, "site", escapes="quoted") == [r"EU\sales, north", r"a\\b"]
     assert read_texts(file, "site", escapes="all") == [r"EU\sales, north", r"a\b"]
-
-
-def read_texts(file, name, **dialect):
-    spans = open_table(file, CsvDialect(**dialect)).read_spans([name])
-    return [text for span in spans for text in next(span.read_columns([name])).to_pylist()]
 
 
 @pytest.mark.parametrize("block_byte_count", [37, 2**20])

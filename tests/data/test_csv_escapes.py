@@ -6,7 +6,7 @@ import io
 import pytest
 
 from detnewton.data import csv_rows
-from tests.data.test_csv import read_texts, write_file
+from tests.data.csv_files import read_texts, write_file
 
 
 @pytest.mark.parametrize("block_byte_count", [37, 2**20])

@@ -10,7 +10,8 @@ from detnewton.data.snapshots import find_files
 from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT
-from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 LINES = [b"x,label\n", *(b"%05d,1\n" % index for index in range(150))]
 """Each has 8 bytes, so 64 of them share a checksum."""

@@ -17,11 +17,12 @@ from detnewton.data.snapshots import find_files
 from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT
-from tests.data.test_long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
-from tests.data.test_memory_limit import build_source, scan_sources
-from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.data.test_unmeasured_memory import upload_source
+from tests.data.buckets import upload_source
+from tests.data.long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.split_sources import build_source, scan_sources
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 CSV = b"x0,label\n" + b"1.5,0\n2.5,1\n" * 20
 
@@ -46,7 +47,7 @@ def test_csv_part_that_is_cut_at_the_end_of_a_line_is_refused_without_checksums(
     "name",
     ["part-1.csv", pytest.param("part-00001.csv", marks=expect_known_issue("it equals an empty partition of Spark"))],
 )
-def test_emptied_remote_part_is_refused(bucket, name):  # noqa: F811
+def test_emptied_remote_part_is_refused(bucket, name):
     bucket.put_objects({"part-0.csv": CSV, name: CSV})
     assert [count_rows(file, DETECTED_DIALECT) for file in find_files(bucket.uri)] == [40, 40]
     bucket.put_objects({name: b""})
@@ -54,7 +55,7 @@ def test_emptied_remote_part_is_refused(bucket, name):  # noqa: F811
 
 
 @expect_known_issue("only the first page of a remote chunk is measured")
-def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket, monkeypatch):  # noqa: F811
+def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket, monkeypatch):
     """The first three pages have only null vectors. The fourth has 240 MB."""
     monkeypatch.setattr("detnewton.data.loading._MEASURED_REMOTE_FILE_BYTES", 0)
     row_count, path = 300_000, tmp_path / "a.parquet"

@@ -10,11 +10,10 @@ import pytest
 from detnewton.data import downloads, loading
 from detnewton.data.pipeline import SplitPipeline, SplitSource
 from detnewton.formats.splits import FileEntry, Split
-from tests.data.test_compaction import set_anchor
-from tests.data.test_object_store import bucket, isolate_client
-from tests.data.test_pipeline import COLUMNS, NAMES, load_rows, used_byte_counts
+from tests.support.pipelines import COLUMNS, NAMES, load_rows, set_anchor
 
-__all__ = ["bucket", "isolate_client", "used_byte_counts"]
+pytestmark = pytest.mark.usefixtures("isolate_client")
+
 
 MEMORY_LIMIT, GROUP_ROW_COUNT, GROUP_COUNT, FILE_COUNT = 100 * 10**6, 400_000, 2, 3
 

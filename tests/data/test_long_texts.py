@@ -10,12 +10,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.arrow_arrays import factorize_column
-from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.encoded_columns import encode_span, read_category_offsets
 from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.loading import SplitReader, check_batch_bytes, estimate_parser_bytes, read_feature_names
 from detnewton.data.pipeline import ColumnKey, SplitPipeline
-from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.table_file import read_column_parts
 from detnewton.data.tables import open_table
@@ -23,33 +21,19 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding, InputColumn
-from tests.data.test_memory_limit import build_source, scan_sources, write_batches
+from tests.data.long_texts import (
+    COLUMNS,
+    DOCUMENTED_OVERHEAD_BYTES,
+    MEMORY_LIMIT,
+    ROW_COUNT,
+    TEXTS,
+    WRITERS,
+    measure_allocated_bytes,
+    measure_peak_bytes,
+)
+from tests.support.split_sources import build_source, write_batches
 
-MEMORY_LIMIT = 50 * 10**6
-DOCUMENTED_OVERHEAD_BYTES = 400 * 10**6
-ROW_COUNT = 1000
-TEXTS = [f"{index:04}" * 250 for index in range(ROW_COUNT)]
-LISTS = np.zeros((ROW_COUNT, 125)).tolist()
-COLUMNS = {
-    "string": pa.array(TEXTS),
-    "large binary": pa.array(TEXTS, pa.large_binary()),
-    "view": pa.array(TEXTS, pa.string_view()),
-    "dictionary": pa.array(TEXTS).dictionary_encode(),
-    "list": pa.array(LISTS),
-    "fixed list": pa.array(LISTS, pa.list_(pa.float64(), 125)),
-    "fixed list of texts": pa.FixedSizeListArray.from_arrays(pa.array(TEXTS), 1),
-    "struct": pa.StructArray.from_arrays([pa.nulls(ROW_COUNT), pa.array(LISTS)], ["a", "b"]),
-    "map": pa.array([[(1, text)] for text in TEXTS], pa.map_(pa.int8(), pa.string())),
-    "union": pa.UnionArray.from_sparse(pa.array([0] * ROW_COUNT, pa.int8()), [pa.array(TEXTS)]),
-    "runs": pa.RunEndEncodedArray.from_arrays(np.arange(ROW_COUNT, dtype=np.int32) + 1, TEXTS),
-}
 """Each has about 1 MB."""
-WRITERS = pytest.mark.parametrize("create_writer", [pa.ipc.new_file, pa.ipc.new_stream])
-
-
-def measure_peak_bytes(path):
-    with pa.OSFile(str(path)) as source:
-        return measure_batch_bytes(source).peak_byte_count
 
 
 def list_spans(path, names):
@@ -201,19 +185,6 @@ def test_vector_length_of_a_large_batch_is_found_without_reading_it(tmp_path, mo
     monkeypatch.setattr("detnewton.data.tables.validate_batch", lambda *_: pytest.fail("a batch was read"))
     names, *_ = read_feature_names(build_source(path).files[0], DataSettings(exclude=("other",)))
     assert names == [f"v[{index}]" for index in range(length)]
-
-
-def measure_allocated_bytes(path):
-    """Return the peak of Arrow's allocations in this process, after it has read or refused the file.
-
-    Loading decodes only the selected columns of a Parquet file, so its texts are profiled, which takes no limit.
-    """
-    source = build_source(path)
-    if path.suffix == ".parquet":
-        profile_split(source.files[0], source.split, DataSettings(categorical=("text",)), ["text"])
-    else:
-        scan_sources(SplitPipeline(MEMORY_LIMIT, 1, lambda: None), [source])
-    return pa.default_memory_pool().max_memory()
 
 
 @pytest.mark.parametrize("name", ["texts.arrow", "texts.parquet"])

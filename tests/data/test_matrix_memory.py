@@ -12,9 +12,9 @@ from detnewton.data.pipeline import ColumnKey, SplitPipeline
 from detnewton.errors import MemoryLimitError
 from detnewton.formats.settings import DataSettings
 from detnewton.objective.encoding import Encoding, InputColumn
-from tests.data.test_memory_limit import COLUMNS, build_source, scan_sources, write_batches
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
+from tests.support.split_sources import COLUMNS, build_source, scan_sources, write_batches
 
 
 def build_identifier_columns(category_count):

@@ -8,10 +8,11 @@ import pytest
 from detnewton.data.loading import check_batch_bytes, read_feature_names
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.formats.settings import DataSettings
-from tests.data.test_long_texts import WRITERS
-from tests.data.test_memory_limit import scan_sources, write_batches
-from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.data.test_unmeasured_memory import upload_source
+from tests.data.buckets import upload_source
+from tests.data.long_texts import WRITERS
+from tests.support.split_sources import scan_sources, write_batches
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 MEMORY_LIMIT = 10**9
 
@@ -30,7 +31,7 @@ def check_requests(remote_bucket, max_request_count, max_byte_count):
 @WRITERS
 @pytest.mark.parametrize("compression", [None, "lz4"])
 @pytest.mark.parametrize(("row_count", "max_request_count"), [(500, 1), (1_500_000, 60)])
-def test_arrow_file_is_received_once(tmp_path, bucket, create_writer, compression, row_count, max_request_count):  # noqa: F811
+def test_arrow_file_is_received_once(tmp_path, bucket, create_writer, compression, row_count, max_request_count):
     """The large file has 1,500 batches and up to 35 MiB, and `bucket` lowers the size of a request to 1 MiB."""
     path = write_batches(tmp_path / "a.arrow", build_random_columns(row_count), 1000, create_writer, compression)
     source = upload_source(bucket, path)
@@ -38,13 +39,13 @@ def test_arrow_file_is_received_once(tmp_path, bucket, create_writer, compressio
     check_requests(bucket, max_request_count, path.stat().st_size + 3 * 2**20)
 
 
-def test_small_parquet_file_takes_one_request(tmp_path, bucket):  # noqa: F811
+def test_small_parquet_file_takes_one_request(tmp_path, bucket):
     pq.write_table(pa.table(build_random_columns(500)), path := tmp_path / "a.parquet")
     assert scan_sources(SplitPipeline(MEMORY_LIMIT, 2, lambda: None), [upload_source(bucket, path)]) == 500
     check_requests(bucket, 1, path.stat().st_size)
 
 
-def test_large_parquet_chunks_are_measured_without_being_received(tmp_path, bucket):  # noqa: F811
+def test_large_parquet_chunks_are_measured_without_being_received(tmp_path, bucket):
     """Each of the four chunks has about 36 MB, in pages of 1 MB."""
     values = np.random.default_rng(0).random(9 * 10**6)
     texts = pa.FixedSizeBinaryArray.from_buffers(pa.binary(72), 10**6, [None, pa.py_buffer(values)]).cast(pa.binary())
@@ -56,7 +57,7 @@ def test_large_parquet_chunks_are_measured_without_being_received(tmp_path, buck
 
 @WRITERS
 @pytest.mark.parametrize("null_count", [0, 199_999])
-def test_vector_length_takes_few_requests(tmp_path, bucket, create_writer, null_count):  # noqa: F811
+def test_vector_length_takes_few_requests(tmp_path, bucket, create_writer, null_count):
     vectors = pa.array([None] * null_count + [[1.0, 2.0]] * (200_000 - null_count))
     columns = build_random_columns(200_000) | {"v": vectors}
     source = upload_source(bucket, write_batches(tmp_path / "a.arrow", columns, 200, create_writer))

@@ -9,37 +9,17 @@ from detnewton.data import loading
 from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.cache import SplitCache
 from detnewton.data.loading import SplitReader
-from detnewton.data.pipeline import ColumnKey, SplitPipeline, SplitSource
+from detnewton.data.pipeline import SplitPipeline
 from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
-from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
 from detnewton.errors import InputError, MemoryLimitError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import FileEntry, Split, SplitSize
+from detnewton.formats.splits import Split, SplitSize
 from tests.support.shards import build_columns, write_columns
+from tests.support.split_sources import COLUMNS, build_source, scan_sources, write_batches
 
 LONG_ROW_COUNT = 6 * 2**20 + 5
-COLUMNS = ColumnKey(DataSettings(features=("x0", "x1")), ("x0", "x1"))
-
-
-def build_source(path, snapshot="hour"):
-    (file,) = find_files(str(path))
-    return SplitSource(
-        Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable)), (file,), snapshot, 0, False
-    )
-
-
-def scan_sources(pipeline, sources, *window):
-    pipeline.allocate_splits(dict(enumerate(sources)), COLUMNS, *(window or [["hour"]]))
-    return sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan(range(len(sources)))))
-
-
-def write_batches(path, columns, batch_row_count, create_writer=pa.ipc.new_file, compression=None):
-    table = pa.table(columns)
-    with create_writer(path, table.schema, options=pa.ipc.IpcWriteOptions(compression=compression)) as writer:
-        writer.write_table(table, batch_row_count)
-    return path
 
 
 @pytest.fixture(scope="module")

@@ -17,11 +17,9 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
-from moto.core.base_backend import BackendDict
-from moto.server import ThreadedMotoServer
 from pyarrow import feather, fs
 
-from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
+from detnewton.data import downloads, remote_parquet, s3_store, snapshots, stores
 from detnewton.data.chunks import summarize_split
 from detnewton.data.errors import DataUnavailableError, translate_path_errors, translate_read_errors
 from detnewton.data.fingerprint import hash_file
@@ -39,60 +37,14 @@ from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.worker.verification import SplitVerification
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.tile_memory import TileMemory
+from tests.data.buckets import CSV, REQUEST_BYTES, SNAPSHOT
 from tests.support.loading import summarize_shard
-from tests.support.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
+from tests.support.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, format_uri
 from tests.support.waiting import wait_until
 
-SNAPSHOT = "2027-01-07T03:00"
-CSV = b"x0,label\n1,0\n"
+pytestmark = pytest.mark.usefixtures("isolate_client")
+
 FEATURES = [f"x{index}" for index in range(6)]
-REQUEST_BYTES = 2**20
-
-
-class Bucket:
-    def __init__(self, proxy, directory):
-        self.proxy, self.directory, self.client = proxy, directory, create_client(proxy.upstream_port)
-        self.root_uri = format_uri(proxy.server_port, "hourly")
-        self.uri = get_snapshot_uri(self.root_uri, SNAPSHOT)
-        self.client.create_bucket(Bucket=BUCKET)
-
-    def put_objects(self, contents):
-        for name, content in contents.items():
-            self.client.put_object(Bucket=BUCKET, Key=f"hourly/{SNAPSHOT}/{name}", Body=content)
-
-    def write_copies(self, name, content):
-        """Return the local and the remote file."""
-        (self.directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (self.directory / name).write_bytes(content)
-        self.put_objects({name: content})
-        copies = *find_files(str(self.directory / name)), *find_files(get_snapshot_uri(self.uri, name))
-        self.proxy.pop_requests()
-        return copies
-
-
-@pytest.fixture(autouse=True)
-def isolate_client(monkeypatch, tmp_path):
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
-        monkeypatch.delenv(name)
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
-    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
-    backoff = {"init_backoff": timedelta(milliseconds=1), "max_backoff": timedelta(milliseconds=5), "base": 2}
-    monkeypatch.setitem(s3_store._RETRY_CONFIG, "backoff", backoff)
-    monkeypatch.setattr(downloads, "_REQUEST_BYTES", REQUEST_BYTES)
-    monkeypatch.setattr(downloads, "READ_AHEAD_BYTES", 2 * REQUEST_BYTES)
-    monkeypatch.setattr(data_file, "_ARROW_TAIL_BYTES", 2**14)
-    remote_parquet._footer_sizes.clear()
-
-
-@pytest.fixture
-def bucket(tmp_path):
-    server = ThreadedMotoServer(HOST, port=0, verbose=False)
-    server.start()
-    with StoreProxy(server.get_host_and_port()[1]) as proxy:
-        yield Bucket(proxy, tmp_path / SNAPSHOT)
-    server.stop()
-    BackendDict.reset()
 
 
 def encode_table(name, row_count=160_000, seed=0, row_group_size=40_000):

@@ -8,32 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from detnewton.data.cache import SplitCache
 from detnewton.data.fingerprint_cache import FingerprintCache
 from detnewton.data.listing import DataLocation
 from detnewton.data.loading import SplitReader
 from detnewton.data.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import FileEntry, Split
+from detnewton.formats.splits import Split
 from detnewton.nodes.worker.verification import SplitVerification
 from tests.support.loading import LoadedRows
-from tests.support.shards import write_columns
+from tests.support.pipelines import COLUMNS, load_rows, start_pipeline, write_sources
 from tests.support.waiting import wait_until
-
-NAMES = tuple(f"x{index}" for index in range(8))
-COLUMNS = ColumnKey(DataSettings(holdout_fraction=0.1), NAMES)
-
-
-def write_sources(directory, row_counts, edit_columns=lambda _index, _columns: None):
-    for index, row_count in enumerate(row_counts):
-        values = np.random.default_rng(index).random((9, row_count), np.float32)
-        columns = dict(zip(NAMES, values, strict=False)) | {"label": values[8] < 0.3}
-        edit_columns(index, columns)
-        write_columns(directory / f"part-{index:03d}.parquet", columns)
-    files = find_files(str(directory))
-    entries = [FileEntry(0, "shard", file.path.rpartition("/")[2], file.size, True) for file in files]
-    return {k: SplitSource(Split(entries[k]), (file,), "hour", 0, False) for k, file in enumerate(files)}
 
 
 def pack_sources(sources):
@@ -42,34 +27,10 @@ def pack_sources(sources):
     return {0: SplitSource(Split(first, packed_files=tuple(others)), files, "hour", 0, False)}
 
 
-def start_pipeline(sources, memory_limit=10**9, on_change=lambda: None):
-    pipeline = SplitPipeline(memory_limit, 2, on_change)
-    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
-    return pipeline
-
-
 def count_scanned_rows(pipeline, scan):
     counts = Counter()
     for index, _, rows in pipeline.read_scan(scan):
         counts[index] += rows.row_count
-    return counts
-
-
-def load_rows(sources, memory_limit=10**9):
-    pipeline = start_pipeline(sources, memory_limit)
-    items = sorted(pipeline.read_scan(pipeline.start_scan(sources)), key=lambda item: item[0])
-    return LoadedRows(NAMES, [state.summary for state in pipeline.get_states().values()], [item[2] for item in items])
-
-
-@pytest.fixture
-def used_byte_counts(monkeypatch):
-    counts, reserve_bytes = [], SplitCache.reserve_bytes
-
-    def record_reservation(cache, *arguments):
-        reserve_bytes(cache, *arguments)
-        counts.append(cache.used_byte_count)
-
-    monkeypatch.setattr(SplitCache, "reserve_bytes", record_reservation)
     return counts
 
 

@@ -13,10 +13,10 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.s3_listing import BucketLister
 from detnewton.data.s3_settings import resolve_settings
 from detnewton.data.snapshots import find_files
-from tests.data.test_object_store import CSV, SNAPSHOT
-from tests.data.test_object_store import bucket as bucket
-from tests.data.test_object_store import isolate_client as isolate_client
+from tests.data.buckets import CSV, SNAPSHOT
 from tests.support.object_store import BUCKET, HOST, SECRET_KEY
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 PROFILE = "[default]\nendpoint_url = https://127.0.0.1:1\nregion = eu-west-1\nca_bundle = profile.pem\n"
 GLOBAL_VARIABLES = {

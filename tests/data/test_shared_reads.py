@@ -26,10 +26,7 @@ from detnewton.objective.penalty import Penalty
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.task import Frame
-from tests.data.test_pipeline import used_byte_counts
 from tests.support.waiting import wait_until
-
-__all__ = ["used_byte_counts"]
 
 NAMES = tuple(f"x{index:02}" for index in range(40))
 POLICIES = MemoryPolicy.STREAM, MemoryPolicy.SUMMARIZE, MemoryPolicy.RESUMMARIZE

@@ -16,12 +16,7 @@ from detnewton.data.snapshots import find_files, find_shard_files, get_snapshot_
 from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT
-
-
-def create_files(directory, *names):
-    for name in names:
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).touch()
+from tests.data.csv_files import create_files, write_rows
 
 
 def test_snapshots_are_the_visible_directories(tmp_path):
@@ -66,12 +61,6 @@ def test_file_that_may_hold_rows_is_an_error(tmp_path, name):
     with pytest.raises(InputError, match="may hold rows"):
         for shard in list_shards(str(tmp_path)):
             count_rows(find_shard_files(str(tmp_path), shard)[0], DETECTED_DIALECT)
-
-
-def write_rows(directory, *names):
-    create_files(directory, *names)
-    for name in names:
-        (directory / name).write_text("x,label\n" + "1,0\n" * 20)
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import pytest
 
 from detnewton.data.snapshots import find_files, find_shard_files
 from detnewton.errors import InputError
-from tests.data.test_snapshots import write_rows
+from tests.data.csv_files import write_rows
 
 UUID = "0197a1b2-1111-7222-8333-444444444444"
 TABLE = pa.table({"x": [1.0, 2.0], "label": [0, 1]})

@@ -12,30 +12,21 @@ from msgspec.structs import replace
 
 from detnewton.data import tables
 from detnewton.data.loading import SplitReader, check_batch_bytes, read_feature_names
-from detnewton.data.pipeline import ColumnKey, SplitPipeline, SplitSource
-from detnewton.data.snapshots import find_files
+from detnewton.data.pipeline import ColumnKey, SplitPipeline
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import FileEntry, Split
 from detnewton.vectors import find_length
-from tests.data.test_long_texts import COLUMNS as NESTED_COLUMNS
-from tests.data.test_long_texts import WRITERS
-from tests.data.test_memory_limit import build_source, scan_sources, write_batches
-from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
+from tests.data.buckets import upload_source
+from tests.data.long_texts import COLUMNS as NESTED_COLUMNS
+from tests.data.long_texts import WRITERS
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
+from tests.support.split_sources import build_source, scan_sources, write_batches
+
+pytestmark = pytest.mark.usefixtures("isolate_client")
 
 MEMORY_LIMIT = 10**8
 SAMPLED_REMOTE_FILE = expect_known_issue("a remote file is measured only above 20 MiB, and only by a sample")
-
-
-def upload_source(remote_bucket, path):
-    remote_bucket.put_objects({path.name: path.read_bytes()})
-    (file,) = find_files(remote_bucket.uri)
-    remote_bucket.proxy.pop_requests()
-    return SplitSource(
-        Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable)), (file,), "hour", 0, False
-    )
 
 
 @pytest.fixture
@@ -84,7 +75,7 @@ def test_compressed_batch_above_the_limit_is_refused(tmp_path, create_source, cr
 )
 def test_many_small_remote_batches_are_measured_with_few_requests(
     tmp_path,
-    bucket,  # noqa: F811
+    bucket,
     create_source,
     create_writer,
     compression,
@@ -168,7 +159,7 @@ def test_vector_length_is_found_without_reading_a_batch(tmp_path, monkeypatch, c
     assert lengths.get("v") == find_length(vectors) == (None if name == "no vector" else 7)
 
 
-def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tmp_path, bucket, monkeypatch):  # noqa: F811
+def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tmp_path, bucket, monkeypatch):
     """The batch has 200 MB, and its offsets fill several blocks before the first vector."""
     lengths = np.r_[0, np.zeros(600_001), np.full(100_000, 250)]
     offsets, mask = lengths.cumsum().astype(np.int32), pa.array(lengths[1:] == 0)

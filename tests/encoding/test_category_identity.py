@@ -11,8 +11,8 @@ import pytest
 from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
 from detnewton.objective.profile import merge_profiles
-from tests.encoding.test_cell_meaning import get_feature_names
-from tests.encoding.test_profiles import build_encoding, profile_file
+from tests.encoding.feature_names import get_feature_names
+from tests.encoding.profiling import build_encoding, profile_file
 from tests.support.models import build_encoded_model
 
 LONG_DECIMALS = "0.12345678901234567891", "0.12345678901234567892"

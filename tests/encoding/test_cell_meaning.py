@@ -19,17 +19,13 @@ from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.objective.encoding import Encoding, InputColumn
+from tests.encoding.feature_names import get_feature_names
 from tests.support.commands import run_command
 from tests.support.models import build_encoded_model
 
 
 def build_category_model(*categories, matches_values=True):
     return build_encoded_model(Encoding(columns=(InputColumn("c", categories, True),), matches_values=matches_values))
-
-
-def get_feature_names(model, values):
-    margins = model.compute_margins({"c": values}) - model.intercept
-    return [model.feature_names[np.abs(margin - model.coefficients).argmin()] for margin in margins]
 
 
 def test_own_spelling_precedes_the_value():

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.objective.profile import merge_profiles
-from tests.encoding.test_profiles import build_encoding, profile_file
+from tests.encoding.profiling import build_encoding, profile_file
 
 ROW_COUNT = 400_000
 

@@ -12,7 +12,7 @@ from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import compute_feature
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.origins import assign_origins
-from tests.encoding.test_training import compute_encoded_gap, publish_snapshot, run_cluster, write_frames
+from tests.encoding.training import compute_encoded_gap, publish_snapshot, run_cluster, write_frames
 from tests.support.commands import run_command
 
 DAY_SECONDS = 86_400

@@ -11,26 +11,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data.profiling import profile_split
-from detnewton.data.snapshots import find_files
 from detnewton.errors import InputError
-from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
-from detnewton.formats.splits import FileEntry, Split, SplitSize
+from detnewton.formats.settings import MAX_FEATURE_COUNT
+from detnewton.formats.splits import SplitSize
 from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.objective.profile import MAX_PROFILED_CATEGORY_COUNT, ProfileSum, SplitProfile
-
-
-def profile_file(path, names, part=0, part_count=1, **settings):
-    (file,) = find_files(str(path))
-    split = Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable), part, part_count)
-    return profile_split(file, split, DataSettings(**settings), names)
-
-
-def build_encoding(profiles, names):
-    total = ProfileSum()
-    for profile in profiles:
-        total.add_profile(profile)
-    return total.build_encoding(names, allows_missing=True)
+from detnewton.objective.profile import MAX_PROFILED_CATEGORY_COUNT, SplitProfile
+from tests.encoding.profiling import build_encoding, profile_file
 
 
 def build_profile(counts, missing_columns=()):

@@ -1,21 +1,15 @@
 """Training with `missing` and `categorical`, on real processes."""
 
-import contextlib
-import json
 import shlex
 
 import numpy as np
 import pandas as pd
 import pytest
-from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton import Model
-from tests.support.cluster import RunningCluster
+from tests.encoding.training import OPTIONS, compute_encoded_gap, publish_snapshot, run_cluster, write_frames
 from tests.support.commands import run_command
-from tests.support.reference import compute_model_gap
-
-OPTIONS = {"missing": "indicator", "categorical": ["site", "slot"], "l2": 1e-4}
 
 
 def build_frame(seed, row_count=2000, sites=("news", "007", "a,b")):
@@ -31,51 +25,6 @@ def build_frame(seed, row_count=2000, sites=("news", "007", "a,b")):
     is_missing = generator.random(row_count) < 0.2
     margins = np.where(is_missing, 1, frame["price"]) + (frame["site"] == "news") - 0.5 * frame["slot"]
     return frame.assign(price=frame["price"].mask(is_missing), label=generator.random(row_count) < expit(margins))
-
-
-def write_frames(directory, frames):
-    directory.mkdir(parents=True)
-    for index, frame in enumerate(frames):
-        frame.to_parquet(directory / f"part-{index:02d}.parquet", index=False)
-    (directory / "_SUCCESS").touch()
-
-
-def compute_encoded_gap(model, frames, directory):
-    """Encode `frames` with pandas, from the model's feature names and origins alone."""
-    frame, features = pd.concat(frames, ignore_index=True), {}
-    origins = {column.name: column.origin for column in model.encoding.columns if column.origin}
-    coefficients = dict(zip(model.feature_names, model.coefficients, strict=True))
-    for column, origin in origins.items():
-        coefficients[f"{column}=missing"] -= coefficients[column] * origin
-    model = replace(model, coefficients=list(coefficients.values()))
-    for name in model.feature_names:
-        column, _, suffix = name.partition("=")
-        if suffix == "other":
-            features[name] = 1 - sum(values for key, values in features.items() if key.startswith(f"{column}="))
-        elif suffix.startswith('"'):
-            features[name] = frame[column].astype(str) == json.loads(suffix)
-        else:
-            features[name] = frame[column].isna() if suffix else frame[column].fillna(origins.get(column, 0))
-    pd.DataFrame(features).assign(label=frame["label"]).to_parquet(directory / "encoded.parquet")
-    return compute_model_gap(model, [directory / "encoded.parquet"])
-
-
-@contextlib.contextmanager
-def run_cluster(directory, *options):
-    cluster = RunningCluster(directory / "data", directory / "state", *options, replica_count=1)
-    try:
-        cluster.wait_until_ready()
-        yield cluster
-    finally:
-        cluster.stop()
-
-
-def publish_snapshot(cluster, snapshot, **options):
-    status = cluster.client.wait_for_retrain(
-        cluster.client.submit_retrain(snapshot, **OPTIONS | options), timeout_seconds=60
-    )
-    assert status.state == "published", status.reason
-    return cluster.client.get_model(), status
 
 
 def test_vocabulary_and_indicators_come_from_every_file(tmp_path):

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
-from detnewton.formats.reports import Outcome, RoundKind, RoundSummary
+from detnewton.formats.reports import Outcome, RetrainState, RoundKind, RoundSummary
 from detnewton.model import Model
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.errors import CorruptFileError
@@ -19,6 +19,7 @@ from detnewton.storage.consensus.store import Put, Store, ValueEquals
 from tests.support.waiting import wait_until_async
 
 FENCE = ValueEquals("leader", b"1")
+PUBLISHED = RetrainState.PUBLISHED
 
 
 def build_commit(version, *, state=None, retrain_id="retrain", record_bytes=1000, reference=None, seed=0):
@@ -178,3 +179,14 @@ async def create_replicas(directory, store, replica_count, **config):
     for replica in replicas:
         replica.peer_urls.update({peer.name: peer.url for peer in replicas if peer is not replica})
     return replicas
+
+
+async def publish_versions(replica, count):
+    commits = [await replica.append_commit(state=PUBLISHED, retrain_id=str(number)) for number in range(count)]
+    await replica.log.confirm_head()
+    return commits
+
+
+async def read_documents(replica):
+    await replica.log.confirm_head()
+    return replica.log.get_documents()

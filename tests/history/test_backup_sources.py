@@ -21,21 +21,13 @@ from detnewton.storage.archive.blobs import BlobDirectory
 from detnewton.storage.archive.entry import Channel, build_placeholder_entry, build_round_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
-from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.history.replicas import FENCE, PUBLISHED, build_commit, flip_byte, publish_versions
 from tests.support.waiting import wait_until_async
-
-PUBLISHED = RetrainState.PUBLISHED
 
 
 @pytest.fixture
 def short_arrival_timeout(monkeypatch):
     monkeypatch.setattr(offline, "ARRIVAL_TIMEOUT_SECONDS", 0.1, raising=False)
-
-
-async def publish_versions(replica, count):
-    commits = [await replica.append_commit(state=PUBLISHED, retrain_id=str(number)) for number in range(count)]
-    await replica.log.confirm_head()
-    return commits
 
 
 @pytest.mark.usefixtures("short_arrival_timeout")

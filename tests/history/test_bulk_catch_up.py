@@ -6,8 +6,7 @@ import pytest
 
 from detnewton.storage.archive import entry_copy, wire
 from detnewton.storage.archive.backup import create_backup
-from tests.history.replicas import flip_byte
-from tests.history.test_backup_sources import publish_versions
+from tests.history.replicas import flip_byte, publish_versions
 from tests.support.waiting import wait_until_async
 
 VERSION_COUNT = 30

@@ -15,10 +15,10 @@ from detnewton.storage.archive.files import read_checksummed_file, write_checksu
 from detnewton.storage.archive.head import HEAD_KEY, build_legacy_head, read_head
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.store import Put
-from tests.history.replicas import FENCE, build_commit, flip_byte
-from tests.history.test_commands import publish_snapshot, write_snapshots
-from tests.history.test_documents import read_documents
+from tests.history.replicas import FENCE, build_commit, flip_byte, read_documents
 from tests.support.http import send_request
+from tests.support.retrains import publish_snapshot
+from tests.support.snapshot_files import write_snapshots
 from tests.support.waiting import wait_until, wait_until_async
 
 

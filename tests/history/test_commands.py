@@ -8,34 +8,17 @@ from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive.entry import build_round_entry
 from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import build_commit, flip_byte
-from tests.support.commands import run_command
+from tests.support.commands import run_audit, run_command
 from tests.support.http import send_request
-from tests.support.shards import write_shards
+from tests.support.retrains import publish_snapshot
+from tests.support.snapshot_files import write_snapshots
 from tests.support.waiting import wait_until
-
-
-def publish_snapshot(cluster, snapshot):
-    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
-    assert status.state == "published", status.reason
-    return cluster.client.get_model()
-
-
-def run_audit(directory):
-    result = run_command("audit", "--state-directory", directory, "--json")
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
 
 
 def count_renewals(data_directory, version):
     """Return whether the stopped replica has a renewal after the published `version`, as 0 or 1."""
     index = VersionIndex(data_directory)
     return int(index.read_state().version > version and index.read_entry(version + 1).entry.is_renewal)
-
-
-def write_snapshots(data_directory, snapshot_count):
-    for hour in range(snapshot_count):
-        write_shards(data_directory / f"hour-{hour}", seed=hour)
-    return data_directory
 
 
 def test_p2_history_survives_the_loss_of_every_disk_in_turn(start_cluster, tmp_path):

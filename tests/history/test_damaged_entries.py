@@ -14,11 +14,11 @@ from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.index import VersionIndex
-from tests.history.replicas import FENCE, build_commit, flip_byte
-from tests.history.test_backup_sources import publish_versions
-from tests.history.test_commands import publish_snapshot, run_audit, write_snapshots
-from tests.support.commands import run_command
+from tests.history.replicas import FENCE, build_commit, flip_byte, publish_versions
+from tests.support.commands import run_audit, run_command
+from tests.support.retrains import publish_snapshot
 from tests.support.shards import write_shards
+from tests.support.snapshot_files import write_snapshots
 from tests.support.waiting import wait_until
 
 MODEL_NAMES = ("default", "second", "third")

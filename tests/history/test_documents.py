@@ -10,13 +10,8 @@ from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.head import HEAD_KEY, read_head
 from detnewton.storage.consensus.store import UnknownOutcomeError, ValueEquals
-from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.history.replicas import FENCE, build_commit, flip_byte, read_documents
 from tests.support.waiting import wait_until_async
-
-
-async def read_documents(replica):
-    await replica.log.confirm_head()
-    return replica.log.get_documents()
 
 
 def read_head_digests(replica):

@@ -7,34 +7,18 @@ import pytest
 
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
+from tests.support.checkpoints import read_published_checkpoint
+from tests.support.retrains import retrain_hour
 from tests.support.shards import build_columns, write_columns
+from tests.support.snapshot_files import write_hours
 from tests.support.waiting import wait_until
-
-
-def write_hours(data_directory, hour_count, unfit_hours):
-    """Each of `unfit_hours` lacks 90% of its clicks."""
-    for hour in range(hour_count):
-        for shard in range(2):
-            columns = build_columns(4000, seed=(hour, shard))
-            if hour in unfit_hours:
-                columns["label"] = columns["label"] * (np.arange(4000) % 10 == 0)
-            write_columns(data_directory / f"hour-{hour}/shard-{shard}.parquet", columns)
-    return data_directory
-
-
-def run_retrain(cluster, hour):
-    return cluster.client.wait_for_retrain(cluster.client.submit_retrain(f"hour-{hour}"), timeout_seconds=120)
-
-
-def read_published_checkpoint(index, version):
-    return index.read_entry(version).entry.get_state("default").published_checkpoint
 
 
 @pytest.mark.parametrize("field", ["reference_digest", "digest"])
 def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, field):
     data_directory = write_hours(tmp_path / "data", 4, unfit_hours={1})
     cluster = start_cluster(data_directory, "--curvature", "pooled", replica_count=1)
-    version = run_retrain(cluster, 0).version
+    version = retrain_hour(cluster, 0).version
     cluster.client.get_model()
     cluster.stop()
     (index,) = open_indexes(cluster.state_directory)
@@ -42,20 +26,20 @@ def test_damaged_checkpoint_does_not_disable_the_gate(start_cluster, tmp_path, f
         flip_byte(index.blobs.get_path(digest))
 
     cluster = start_cluster(data_directory, "--curvature", "pooled", replica_count=1)
-    status = run_retrain(cluster, 1)
+    status = retrain_hour(cluster, 1)
     assert status.state == "rejected" and "click_rate" in {check.measure for check in status.gate.failed_checks}
-    assert [run_retrain(cluster, hour).state for hour in (2, 3)] == ["published"] * 2
+    assert [retrain_hour(cluster, hour).state for hour in (2, 3)] == ["published"] * 2
 
 
 def test_revert_to_an_expired_version_withdraws_the_later_snapshots(start_cluster, tmp_path):
     options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
     cluster = start_cluster(write_hours(tmp_path / "data", 4, unfit_hours={1, 2}), *options, replica_count=1)
-    version = run_retrain(cluster, 0).version
-    cluster.client.override_gate(run_retrain(cluster, 1).id)
+    version = retrain_hour(cluster, 0).version
+    cluster.client.override_gate(retrain_hour(cluster, 1).id)
     (index,) = open_indexes(cluster.state_directory)
     wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
     cluster.client.revert_model(version)
-    assert [run_retrain(cluster, hour).state for hour in (2, 3)] == ["rejected", "published"]
+    assert [retrain_hour(cluster, hour).state for hour in (2, 3)] == ["rejected", "published"]
 
 
 def revert_after_expiry(start_cluster, tmp_path, mistake):
@@ -70,7 +54,7 @@ def revert_after_expiry(start_cluster, tmp_path, mistake):
         write_columns(tmp_path / f"data/hour-{hour}/part.parquet", columns)
     options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
     cluster = start_cluster(tmp_path / "data", *options, "--window=3", "--exclude=converted", replica_count=1)
-    client, version = cluster.client, run_retrain(cluster, 0).version
+    client, version = cluster.client, retrain_hour(cluster, 0).version
     changes = {"label": "converted", "exclude": ["label"], "allow_label_change": True} if mistake == "label" else {}
     status = client.wait_for_retrain(client.submit_retrain("hour-1", **changes), timeout_seconds=120)
     if mistake == "units":
@@ -85,28 +69,28 @@ def revert_after_expiry(start_cluster, tmp_path, mistake):
 @pytest.mark.parametrize("mistake", ["label", "units", None])
 def test_revert_to_an_expired_version_does_not_judge_by_a_mistake(start_cluster, tmp_path, mistake):
     cluster = revert_after_expiry(start_cluster, tmp_path, mistake)
-    assert run_retrain(cluster, 2).state == "rejected"
-    assert run_retrain(cluster, 3).state == "published"
+    assert retrain_hour(cluster, 2).state == "rejected"
+    assert retrain_hour(cluster, 3).state == "published"
     model = cluster.client.get_model()
     assert model.snapshot == "hour-3" and "hour-2" not in model.older_snapshots
 
 
 def test_healthy_hour_needs_no_override_after_a_revert_to_an_expired_version(start_cluster, tmp_path):
-    status = run_retrain(revert_after_expiry(start_cluster, tmp_path, "label"), 3)
+    status = retrain_hour(revert_after_expiry(start_cluster, tmp_path, "label"), 3)
     assert status.state == "published", status.reason
 
 
 def test_revert_to_an_expired_version_withdraws_a_rewrite_of_its_own_snapshot(start_cluster, tmp_path):
     options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
     cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=()), *options, "--window=3", replica_count=1)
-    version = [run_retrain(cluster, hour).version for hour in (0, 1)][-1]
+    version = [retrain_hour(cluster, hour).version for hour in (0, 1)][-1]
     for path in (write_hours(tmp_path / "backfill", 2, unfit_hours={1}) / "hour-1").iterdir():
         path.replace(tmp_path / "data/hour-1" / path.name)
-    cluster.client.override_gate(run_retrain(cluster, 1).id)
+    cluster.client.override_gate(retrain_hour(cluster, 1).id)
     (index,) = open_indexes(cluster.state_directory)
     wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
     cluster.client.revert_model(version)
-    assert run_retrain(cluster, 2).state == "published"
+    assert retrain_hour(cluster, 2).state == "published"
     assert cluster.client.get_model().older_snapshots == ["hour-0"]
 
 
@@ -137,13 +121,13 @@ def test_revert_to_a_later_expired_version_does_not_use_the_volume_of_the_earlie
     for hour, row_count in enumerate([2000, 50_000, 400, 2000, 50_000]):
         write_columns(tmp_path / f"data/hour-{hour}/part.parquet", build_columns(row_count, 80, seed=hour))
     cluster = start_cluster(tmp_path / "data", replica_count=1)
-    earlier_version, later_version = (run_retrain(cluster, hour).version for hour in (0, 1))
+    earlier_version, later_version = (retrain_hour(cluster, hour).version for hour in (0, 1))
     cluster.client.revert_model(earlier_version)
-    assert run_retrain(cluster, 2).state == "rejected"  # Otherwise the newest checkpoint would be the later one.
+    assert retrain_hour(cluster, 2).state == "rejected"  # Otherwise the newest checkpoint would be the later one.
     cluster.stop()
     options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
     cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
     (index,) = open_indexes(cluster.state_directory)
     wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, later_version).digest))
     cluster.client.revert_model(later_version)
-    assert [run_retrain(cluster, hour).state for hour in (3, 4)] == ["rejected", "published"]
+    assert [retrain_hour(cluster, hour).state for hour in (3, 4)] == ["rejected", "published"]

@@ -7,9 +7,10 @@ import pytest
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
+from tests.history.clusters import get_data_directory
 from tests.history.replicas import flip_byte
-from tests.history.test_commands import publish_snapshot, write_snapshots
-from tests.history.test_stale_sources import get_data_directory
+from tests.support.retrains import publish_snapshot
+from tests.support.snapshot_files import write_snapshots
 from tests.support.waiting import wait_until
 
 

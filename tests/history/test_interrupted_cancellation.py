@@ -10,11 +10,10 @@ import pytest
 from acceptance.processes import is_stopped
 from detnewton import Client
 from tests.history import breakpoint_replica
-from tests.history.test_gate_commands import run_retrain, write_hours
-from tests.history.test_recovered_outcomes import REPLICA_NAMES, deliver_snapshot
-from tests.history.test_restored_outcomes import list_retrain_problems
-from tests.history.test_stale_sources import get_data_directory
+from tests.history.clusters import REPLICA_NAMES, get_data_directory, list_retrain_problems
 from tests.support.http import send_request
+from tests.support.retrains import retrain_hour
+from tests.support.snapshot_files import deliver_snapshot, write_hours
 from tests.support.waiting import wait_until
 
 REASON = "cancelled by an operator"
@@ -81,6 +80,6 @@ def test_cancellation_is_atomic_and_durable_once_confirmed(start_cluster, tmp_pa
     deliver_snapshot(tmp_path / "staged/hour-1", tmp_path / "data/hour-1")
     cluster.client.wait_for_retrain(retrain_id, timeout_seconds=120)
     deliver_snapshot(tmp_path / "staged/hour-2", tmp_path / "data/hour-2")
-    assert run_retrain(cluster, 2).state == "published"
+    assert retrain_hour(cluster, 2).state == "published"
     retrain = cluster.client.get_retrain(retrain_id)
     assert (retrain.state, retrain.reason == REASON) == ("failed" if is_saved else "published", is_saved)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from tests.history.test_backup_sources import publish_versions
+from tests.history.replicas import publish_versions
 from tests.support.known_issues import check_expectation, expect_known_issue
 
 

@@ -14,6 +14,7 @@ from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
 from tests.support.commands import run_command
 from tests.support.http import send_request
+from tests.support.retrains import retrain_hour
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -36,15 +37,9 @@ def write_hour(data_directory, hour, is_unfit):
         write_columns(data_directory / f"hour-{hour}/shard-{shard}.parquet", columns)
 
 
-def run_retrain(cluster, hour, **options):
-    return cluster.client.wait_for_retrain(
-        cluster.client.submit_retrain(f"hour-{hour}", **options), timeout_seconds=120
-    )
-
-
 def run_load(cluster, l2):
     options = {"model": "conversion", "label": "converted", "l2": l2, "gate": False}
-    assert run_retrain(cluster, 0, **options).state == "published"
+    assert retrain_hour(cluster, 0, **options).state == "published"
 
 
 def request_schedule(cluster, url, settings=None):
@@ -61,7 +56,7 @@ def run_backup(cluster, name, path):
 def run_next_hour(cluster, hour):
     """Return what must be equal exactly, and the coefficients that are published after the hour."""
     previous = cluster.client.get_model()
-    status = run_retrain(cluster, hour)
+    status = retrain_hour(cluster, hour)
     model = cluster.client.get_model()
     assert "converted" not in model.feature_names and status.gate.overall.current
     schedule = wait_until(partial(request_schedule, cluster, cluster.urls[0]))["settings"]
@@ -100,7 +95,7 @@ def test_each_backup_fails_or_restores_the_next_hour(start_cluster, tmp_path):
         write_hour(data_directory, hour, hour in unfit_hours)
     original = start_cluster(data_directory, *OPTIONS)
     run_load(original, 1e-3)
-    assert run_retrain(original, 0).state == "published"
+    assert retrain_hour(original, 0).state == "published"
     for hour, fault in enumerate(generator.sample(FAULTS, len(FAULTS)), start=1):
         faulty_name, healthy_name = generator.sample([f"replica-{number}" for number in range(3)], 2)
         inject_fault(original, faulty_name, fault, generator)

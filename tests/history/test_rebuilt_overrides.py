@@ -3,8 +3,9 @@
 import pytest
 
 from detnewton.control.outcomes import RETAINED_RETRAIN_COUNT
-from tests.history.test_gate_commands import run_retrain, write_hours
-from tests.history.test_restored_outcomes import restore_cluster
+from tests.history.clusters import restore_cluster
+from tests.support.retrains import retrain_hour
+from tests.support.snapshot_files import write_hours
 
 
 def expire_records(client):
@@ -28,7 +29,7 @@ def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):
     """hour-1 is in service, and the request for `hour` is rejected."""
     cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=set()), replica_count=1)
     client = cluster.client
-    assert run_retrain(cluster, 1).state == "published"
+    assert retrain_hour(cluster, 1).state == "published"
     write_hours(tmp_path / "data", hour + 1, unfit_hours={hour})
     retrain_id = client.submit_retrain(f"hour-{hour}", allow_older=hour == 0)
     rejected = client.wait_for_retrain(retrain_id, timeout_seconds=120)

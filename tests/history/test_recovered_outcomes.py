@@ -6,11 +6,10 @@ from pathlib import Path
 import pytest
 
 from detnewton.storage.archive.index import VersionIndex
-from tests.history.test_gate_commands import run_retrain, write_hours
-from tests.history.test_stale_sources import get_data_directory
+from tests.history.clusters import REPLICA_NAMES, get_data_directory
+from tests.support.retrains import retrain_hour
 from tests.support.shards import build_columns, write_columns
-
-REPLICA_NAMES = [f"replica-{index}" for index in range(3)]
+from tests.support.snapshot_files import deliver_snapshot, write_hours
 
 
 def get_store_path(cluster, name):
@@ -39,17 +38,12 @@ def force_recovery(cluster, source_directory):
         cluster.restart_node(name)
 
 
-def deliver_snapshot(source, destination):
-    (source / "_SUCCESS").touch()
-    source.rename(destination)
-
-
 @pytest.fixture
 def queued_retrain(start_cluster, tmp_path):
     """A cluster, and the id of a retrain that waits for hour-1. `tmp_path / "etcd"` has the etcd data of that time."""
     write_hours(tmp_path / "staged", 4, unfit_hours={1})
     cluster = start_cluster(write_hours(tmp_path / "data", 1, unfit_hours=set()))
-    assert run_retrain(cluster, 0).state == "published"
+    assert retrain_hour(cluster, 0).state == "published"
     retrain_id = cluster.client.submit_retrain("hour-1")
     save_etcd_data(cluster, tmp_path / "etcd")
     return cluster, retrain_id
@@ -60,7 +54,7 @@ def assert_outcome_is_final(cluster, tmp_path, expected):
     assert cluster.client.get_retrain(expected.id) == expected
     assert cluster.client.get_model().snapshot == "hour-0"
     deliver_snapshot(tmp_path / "staged/hour-2", tmp_path / "data/hour-2")
-    assert run_retrain(cluster, 2).state == "published"
+    assert retrain_hour(cluster, 2).state == "published"
     actual = cluster.client.get_retrain(expected.id)
     assert (actual.state, actual.reason, actual.rounds) == (expected.state, expected.reason, expected.rounds)
 

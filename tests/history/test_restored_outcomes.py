@@ -2,26 +2,17 @@
 
 import pytest
 
-from detnewton.storage.archive.backup import restore_backup
-from tests.history.test_gate_commands import run_retrain, write_hours
+from tests.history.clusters import list_retrain_problems, restore_cluster
+from tests.support.retrains import retrain_hour
+from tests.support.snapshot_files import write_hours
 from tests.support.waiting import wait_until
-
-
-def restore_cluster(start_cluster, tmp_path, original, minimum_version):
-    original.stop()
-    restore_backup(original.state_directory, tmp_path / "restored/replicas/replica-0", minimum_version)
-    return start_cluster(tmp_path / "data", replica_count=1, state_directory=tmp_path / "restored").client
-
-
-def list_retrain_problems(client):
-    return [(item.retrain_id, item.cause) for item in client.get_status().problems if item.retrain_id]
 
 
 @pytest.mark.parametrize("minimum_version", [0, 60])
 def test_status_reports_a_rejection_after_a_restore(start_cluster, tmp_path, minimum_version):
     original = start_cluster(write_hours(tmp_path / "data", 2, unfit_hours={1}), replica_count=1)
-    run_retrain(original, 0)
-    rejected = run_retrain(original, 1)
+    retrain_hour(original, 0)
+    rejected = retrain_hour(original, 1)
     problems = list_retrain_problems(original.client)
     assert rejected.state == "rejected" and problems[0][0] == rejected.id
     client = restore_cluster(start_cluster, tmp_path, original, minimum_version)
@@ -33,7 +24,7 @@ def test_status_reports_a_rejection_after_a_restore(start_cluster, tmp_path, min
 def test_status_reports_a_cancellation_after_a_restore_until_the_request_is_repeated(start_cluster, tmp_path):
     data_directory = write_hours(tmp_path / "data", 2, unfit_hours=set())
     original = start_cluster(data_directory, replica_count=1)
-    run_retrain(original, 0)
+    retrain_hour(original, 0)
     (data_directory / "hour-1").rename(tmp_path / "late")
     cancelled = original.client.cancel_retrain(original.client.submit_retrain("hour-1"))
     client = restore_cluster(start_cluster, tmp_path, original, 60)
@@ -50,7 +41,7 @@ def test_status_reports_a_cancellation_after_a_restore_until_the_request_is_repe
 def test_queued_retrain_runs_after_a_restore(start_cluster, tmp_path):
     data_directory = write_hours(tmp_path / "data", 2, unfit_hours=set())
     original = start_cluster(data_directory, replica_count=1)
-    run_retrain(original, 0)
+    retrain_hour(original, 0)
     (data_directory / "hour-1").rename(tmp_path / "late")
     retrain_id = original.client.submit_retrain("hour-1")
     client = restore_cluster(start_cluster, tmp_path, original, 60)
@@ -61,8 +52,8 @@ def test_queued_retrain_runs_after_a_restore(start_cluster, tmp_path):
 
 def test_revert_to_the_restored_model_in_service_is_an_operators_choice(start_cluster, tmp_path):
     original = start_cluster(write_hours(tmp_path / "data", 2, unfit_hours={1}), replica_count=1)
-    version = run_retrain(original, 0).version
-    run_retrain(original, 1)
+    version = retrain_hour(original, 0).version
+    retrain_hour(original, 1)
     client = restore_cluster(start_cluster, tmp_path, original, 60)
     restored_version = client.get_model().version
     assert restored_version < client.revert_model(version).version == client.revert_model(version).version
@@ -71,9 +62,9 @@ def test_revert_to_the_restored_model_in_service_is_an_operators_choice(start_cl
 def test_rejected_rewrite_of_the_snapshot_in_service_can_be_overridden_after_a_restore(start_cluster, tmp_path):
     """Equal names are ordered by their requests, and the restore renumbers the request of the model in service."""
     original = start_cluster(write_hours(tmp_path / "data", 1, unfit_hours=set()), replica_count=1)
-    run_retrain(original, 0)
+    retrain_hour(original, 0)
     write_hours(tmp_path / "data", 1, unfit_hours={0})
-    rejected = run_retrain(original, 0)
+    rejected = retrain_hour(original, 0)
     assert rejected.state == "rejected"
     client = restore_cluster(start_cluster, tmp_path, original, 0)
     client.override_gate(rejected.id)

@@ -4,7 +4,6 @@ import asyncio
 import json
 import shutil
 from contextlib import nullcontext
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -16,16 +15,13 @@ from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.consensus.directory import DATABASE_NAME
-from tests.history.replicas import FENCE
-from tests.history.test_backup_sources import publish_versions
-from tests.history.test_commands import publish_snapshot, write_snapshots
+from tests.history.clusters import get_data_directory
+from tests.history.replicas import FENCE, publish_versions
 from tests.support.commands import run_command
 from tests.support.http import send_request
+from tests.support.retrains import publish_snapshot
+from tests.support.snapshot_files import write_snapshots
 from tests.support.waiting import wait_until
-
-
-def get_data_directory(cluster, name):
-    return Path(cluster.get_node(name)["data_directory"])
 
 
 @pytest.mark.parametrize("options", [[], ["--tls"]])

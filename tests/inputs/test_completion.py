@@ -8,7 +8,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, create_location
-from tests.coordinator.test_snapshots import create_files, get_names, run_listing
+from tests.support.listings import create_files, get_names, run_listing
 
 OLDER, NEWEST = "dt=2027-01-08/hour=08", "dt=2027-01-08/hour=09"
 

@@ -5,19 +5,14 @@ import time
 from pathlib import Path
 
 import pytest
-from prometheus_client.parser import text_string_to_metric_families
 
 from detnewton.observability.metrics import CoordinatorMetrics, ReplicaReadings
 from tests.support.http import send_request
+from tests.support.prometheus import parse_samples
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
-
-
-def parse_samples(text):
-    families = text_string_to_metric_families(text)
-    return {(sample.name, *sample.labels.values()): sample.value for family in families for sample in family.samples}
 
 
 def test_unknown_values_export_no_sample_and_site_names_stay_text():

@@ -9,7 +9,7 @@ from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
 from detnewton.scheduler.workers import Worker
 from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES
-from tests.retrain.test_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
+from tests.retrain.warm_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
 
 
 class DeathAfterAnswer(DeadWorkers):

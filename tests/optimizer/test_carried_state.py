@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from detnewton.errors import InputError
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
+from tests.optimizer.documented_replay import assert_documented_replay
 from tests.optimizer.driver import Driver
-from tests.optimizer.test_replay import assert_documented_replay
 
 
 @pytest.mark.parametrize(("bound", "cell"), [(5000, 0), (5000, -3), (-(10**6), 2)])

@@ -6,8 +6,8 @@ from scipy.special import expit
 
 from tests.differential.plain_lasso import compute_lasso_gap
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
+from tests.optimizer.documented_replay import assert_documented_replay
 from tests.optimizer.driver import Driver, Shard
-from tests.optimizer.test_replay import assert_documented_replay
 
 ROW_COUNT = 4000
 

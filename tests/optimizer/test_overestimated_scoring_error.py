@@ -11,9 +11,9 @@ from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer import scoring_error, worker_step
 from detnewton.optimizer.request import build_task
 from tests.optimizer.datasets import assert_optimal, split_rows
+from tests.optimizer.documented_replay import assert_documented_replay
 from tests.optimizer.driver import Driver
-from tests.optimizer.test_replay import assert_documented_replay
-from tests.optimizer.test_scoring_error import compute_largest_error, count_scoring_rounds, generate_timestamp_rows
+from tests.optimizer.scoring_errors import compute_largest_error, count_scoring_rounds, generate_timestamp_rows
 
 ROW_COUNT, RATE_COLUMN_COUNT, LEVEL_COUNT = 3000, 23, 4
 

@@ -15,10 +15,10 @@ from detnewton.optimizer.responses import Response, RoundInputs
 from detnewton.optimizer.task import ContributionLayout
 from detnewton.optimizer.update import apply_round
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from tests.optimizer.certificates import check_certificates
 from tests.optimizer.datasets import generate_hour
+from tests.optimizer.documented_replay import assert_documented_replay
 from tests.optimizer.driver import Driver, RoundLog
-from tests.optimizer.test_bound import check_certificates
-from tests.optimizer.test_replay import assert_documented_replay
 
 SPLIT_COUNT, WORKER_COUNT = 100, 4
 

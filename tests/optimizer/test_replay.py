@@ -1,7 +1,5 @@
 """P5 in the optimizer: arrival order cannot matter, and an altered record does not replay."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,34 +8,10 @@ from detnewton.data.synthetic.spec import Layout
 from detnewton.errors import AuditError
 from detnewton.formats.codec import encode_value
 from detnewton.optimizer.replay import verify_step
-from detnewton.optimizer.request import build_task
 from detnewton.optimizer.update import apply_round
-from tests.faults.harness.decoding import decode_plain
-from tests.faults.harness.recomputation import compute_errors
 from tests.optimizer.datasets import generate_hour
+from tests.optimizer.documented_replay import assert_documented_replay
 from tests.optimizer.driver import Driver
-
-
-def assert_documented_replay(rounds):
-    """Recompute each round as docs/method.md states it, without the product's code."""
-    for entry in rounds:
-        update, names = entry.update, entry.state.feature_names
-        record = {
-            "request": {"task": encode_value(build_task(entry.state))},
-            "inputs": entry.inputs,
-            "step": update.step,
-            "summary": {"round_number": entry.state.round_count + 1},
-            "model": {"feature_names": names, "coefficients": update.coefficients, "intercept": update.intercept},
-        }
-        stored = {
-            "record": record,
-            "parent": {"optimizer": entry.state},
-            "result": {"optimizer": update.state},
-            "parent_reference": entry.reference,
-            "result_reference": update.reference,
-        }
-        errors = compute_errors(SimpleNamespace(**decode_plain(encode_value(stored))))
-        assert max(errors.values()) <= 1e-9, errors
 
 
 @pytest.fixture(scope="module")

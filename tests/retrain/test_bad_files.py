@@ -2,9 +2,7 @@
 
 import math
 import random
-from dataclasses import replace
 
-import numpy as np
 import pytest
 
 from detnewton.formats.settings import TimingSettings
@@ -13,30 +11,22 @@ from detnewton.scheduler.memory_limits import MemoryLimits
 from detnewton.scheduler.messages import Inventory, SplitFailure
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.workers import Worker
-from tests.retrain.datasets import assert_optimal, generate_rows
+from tests.retrain.bad_files import (
+    ENCODINGS,
+    UNREADABLE,
+    add_missing_cells,
+    assert_published_without,
+    create_workers,
+    generate_files,
+)
+from tests.retrain.datasets import assert_optimal
 from tests.retrain.faults import DeadWorkers, HungReads, LoadFailures, UnreachableWorkers
-from tests.retrain.simulation import Faults, Simulation, WorkerSpec, split_rows
-from tests.retrain.test_properties import FAULT_SECONDS, RandomFaults, check_record
+from tests.retrain.random_faults import RandomFaultsWithHangs
+from tests.retrain.records import check_record
+from tests.retrain.simulation import Faults, Simulation, WorkerSpec
 
 INVALID = SplitFailure(message="the file is corrupt", is_input_error=True)
-UNREADABLE = SplitFailure(message="permission denied", is_input_error=False)
-ENCODINGS = pytest.mark.parametrize("settings", [{}, {"missing": "indicator"}], ids=["plain", "encoded"])
 PACKED_FILE_COUNT = 400
-
-
-def generate_files(file_count, byte_count=None, seed=0):
-    files = split_rows(*generate_rows(12_000, 3, seed, intercept=-1), file_count)
-    return {path: replace(rows, byte_count=byte_count) for path, rows in files.items()}
-
-
-def add_missing_cells(files, path, column=0):
-    features = files[path].features.copy()
-    features[::3, column] = np.nan
-    files[path] = replace(files[path], features=features)
-
-
-def create_workers(count):
-    return [WorkerSpec(f"worker-{index}") for index in range(count)]
 
 
 def create_sole_holders(files, own_count):
@@ -44,12 +34,6 @@ def create_sole_holders(files, own_count):
     paths = list(files)
     groups = [*([path] for path in paths[:own_count]), paths[own_count:]]
     return [WorkerSpec(f"worker-{index}", paths=frozenset(group)) for index, group in enumerate(groups)]
-
-
-def assert_published_without(result, files, paths):
-    assert result.outcome is not None, result.progress.reason
-    assert_optimal(result, files)
-    assert result.model.missing_shards == sorted(paths)
 
 
 def test_profile_round_reports_an_older_snapshot_that_is_on_no_worker():
@@ -155,20 +139,6 @@ def test_late_file_gets_its_missing_indicator(dead_worker, has_failover):
     result = Simulation().run_retrain(files, workers=workers, faults=faults, missing="indicator", timeout=300)
     assert_published_without(result, files, ["shard-0001"] if dead_worker else [])
     assert "x0=missing" in result.model.feature_names
-
-
-class RandomFaultsWithHangs(RandomFaults):
-    """Reads also hang, and workers restart within a round. Slowness ends with the other faults."""
-
-    def get_slowness(self, worker, now):
-        return super().get_slowness(worker, now) if now < FAULT_SECONDS else (1.0, 1.0)
-
-    def is_hung(self, worker, path, now):
-        return now < 40 and random.Random(f"{self._seed} {path} {now // 20}").random() < 0.01
-
-    def is_alive(self, worker, now):
-        is_restarting = now < 20 and random.Random(f"{self._seed} {worker} {now // 0.1}").random() < 0.01
-        return super().is_alive(worker, now) and not is_restarting
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.verdicts.test_site_attribution import (
+from tests.retrain.site_simulation import (
     OWN_PATHS,
     POOLS,
     ROW_COUNTS,

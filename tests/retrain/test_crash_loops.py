@@ -7,9 +7,9 @@ import pytest
 from detnewton.retrain.instructions import Broadcast
 from detnewton.retrain.silence import SilenceHistory
 from detnewton.scheduler.messages import SplitFailure
+from tests.retrain.bad_files import ENCODINGS, assert_published_without, generate_files
 from tests.retrain.faults import LoadFailures
 from tests.retrain.simulation import Simulation, WorkerSpec
-from tests.retrain.test_bad_files import ENCODINGS, assert_published_without, generate_files
 
 WORKERS = [WorkerSpec("small", memory_limit=10**9), WorkerSpec("large", memory_limit=2 * 10**9)]
 REFUSAL = SplitFailure(message="raise the limit", is_input_error=True, required_memory_limit=2 * 10**9)

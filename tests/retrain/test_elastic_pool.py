@@ -1,59 +1,31 @@
 """Workers that join, leave or are lost during a long read, on the virtual clock. Each link carries 100 MB/s."""
 
-import math
 from dataclasses import replace
 from functools import cache
 
 import pytest
 
-from detnewton.retrain.instructions import Allocate
 from detnewton.scheduler.messages import TaskRole
-from tests.retrain.simulated_worker import FULL_SHARE_BYTES, MEMORY_PER_FILE_BYTE, READ_SECONDS
-from tests.retrain.simulation import Faults, Simulation
-from tests.retrain.test_scheduling import assert_complete, create_files, create_workers
+from tests.retrain.elastic_pool import (
+    BYTES_PER_SECOND,
+    FILES,
+    NAMES,
+    SHARE_BYTES,
+    WORKER_COUNT,
+    WORKERS,
+    PoolEvents,
+    run_pool_retrain,
+)
+from tests.retrain.simulated_worker import MEMORY_PER_FILE_BYTE
+from tests.retrain.simulation import Simulation
 
-WORKER_COUNT, SHARE_BYTES, BYTES_PER_SECOND = 10, 2e9, 1e8
 LOAD_SECONDS = SHARE_BYTES / BYTES_PER_SECOND
 LATE_SECONDS = 0.85 * LOAD_SECONDS
-FILES = create_files([SHARE_BYTES / 4] * 4 * WORKER_COUNT)
-WORKERS = create_workers(FILES, WORKER_COUNT)
-NAMES = [worker.name for worker in WORKERS]
-
-
-class PoolEvents(Faults):
-    """`names` start at `start`, get SIGTERM at `notice`, exit at `end`, and have no connection during `outage`."""
-
-    def __init__(self, names=(), start=0, notice=math.inf, end=math.inf, outage=(0, 0), speed=1):
-        self.allocations = []
-        self._names, self._start, self._notice, self._end = set(names), start, notice, end
-        self._outage, self._speed = outage, speed
-
-    def get_slowness(self, worker, now):
-        return FULL_SHARE_BYTES / READ_SECONDS / BYTES_PER_SECOND / (self._speed if worker in self._names else 1), 0.1
-
-    def is_alive(self, worker, now):
-        return worker not in self._names or self._start <= now < self._end
-
-    def is_connected(self, worker, now):
-        return worker not in self._names or not self._outage[0] <= now < self._outage[1]
-
-    def is_leaving(self, worker, now):
-        return worker in self._names and now >= self._notice
-
-    def observe_instruction(self, instruction, now):
-        self.allocations += instruction.allocations if isinstance(instruction, Allocate) else []
-
-
-def run_retrain(events, workers=WORKERS):
-    simulation = Simulation(should_verify=False, has_slow_new_pages=False)
-    assert_complete(result := simulation.run_retrain(FILES, workers=workers, faults=events), FILES)
-    assert not any(summary.reopen_count for summary in result.summaries)
-    return result
 
 
 @cache
 def measure_undisturbed_seconds():
-    return run_retrain(PoolEvents()).seconds
+    return run_pool_retrain(PoolEvents()).seconds
 
 
 def count_reads(result):
@@ -61,38 +33,38 @@ def count_reads(result):
 
 
 def test_workers_that_join_get_the_unread_splits_of_the_first():
-    result = run_retrain(PoolEvents(NAMES[2:], start=3))
+    result = run_pool_retrain(PoolEvents(NAMES[2:], start=3))
     assert result.seconds <= 3 + 1.15 * measure_undisturbed_seconds()
     assert count_reads(result) <= 1.02
 
 
 @pytest.mark.parametrize(("lost_count", "max_ratio"), [(1, 1.2), (5, 2.05)])
 def test_the_splits_of_lost_workers_are_spread_evenly_as_primaries(lost_count, max_ratio):
-    result = run_retrain(events := PoolEvents(NAMES[:lost_count], end=LATE_SECONDS))
+    result = run_pool_retrain(events := PoolEvents(NAMES[:lost_count], end=LATE_SECONDS))
     assert result.seconds <= max_ratio * measure_undisturbed_seconds()
     assert all(task.role is not TaskRole.BACKUP for allocation in events.allocations for task in allocation.tasks)
 
 
 def test_a_retrain_that_ends_within_the_notice_period_loses_no_finished_split():
-    result = run_retrain(PoolEvents(NAMES[:5], notice=LATE_SECONDS, end=LATE_SECONDS + 10))
+    result = run_pool_retrain(PoolEvents(NAMES[:5], notice=LATE_SECONDS, end=LATE_SECONDS + 10))
     assert result.seconds <= 1.25 * measure_undisturbed_seconds()
 
 
 def test_a_leaving_worker_stops_reading_and_its_successors_read_each_split_once():
-    result = run_retrain(PoolEvents(NAMES[:2], notice=5, end=15))
+    result = run_pool_retrain(PoolEvents(NAMES[:2], notice=5, end=15))
     assert max(result.count_read_bytes()[name] for name in NAMES[:2]) <= 7 * BYTES_PER_SECOND
     assert sum(result.count_read_bytes()[name] for name in NAMES[2:]) <= 1.01 * WORKER_COUNT * SHARE_BYTES
     assert result.seconds <= 1.35 * measure_undisturbed_seconds()
 
 
 def test_leaving_workers_finish_the_retrain_if_no_other_reader_exists():
-    result = run_retrain(PoolEvents(NAMES, notice=1))
+    result = run_pool_retrain(PoolEvents(NAMES, notice=1))
     assert not result.moves and count_reads(result) == pytest.approx(1)
 
 
 @pytest.mark.parametrize("outage", [(5, 7), (LOAD_SECONDS - 1, LOAD_SECONDS + 3)], ids=["busy", "taken-over"])
 def test_workers_that_reconnect_answer_for_the_splits_that_they_have_loaded(outage):
-    assert run_retrain(PoolEvents(NAMES[:5], outage=outage)).seconds <= measure_undisturbed_seconds() + 5
+    assert run_pool_retrain(PoolEvents(NAMES[:5], outage=outage)).seconds <= measure_undisturbed_seconds() + 5
 
 
 def test_shares_follow_the_reading_speed_if_the_pool_lacks_memory():

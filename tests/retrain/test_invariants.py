@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.scheduler.scheduler import Scheduler
-from tests.retrain.test_elastic_pool import NAMES, PoolEvents, run_retrain
+from tests.retrain.elastic_pool import NAMES, PoolEvents, run_pool_retrain
 
 
 def start_handover(scheduler, worker, index, _now):
@@ -49,4 +49,4 @@ def test_checker_detects_an_invalid_handover(monkeypatch, apply_defect, options,
     monkeypatch.setattr(Scheduler, "schedule_splits", schedule_with_defect)
     monkeypatch.setattr(Scheduler, "add_report", ignore_releases)
     with pytest.raises(AssertionError, match=message):
-        run_retrain(PoolEvents(NAMES[:1], **options))
+        run_pool_retrain(PoolEvents(NAMES[:1], **options))

@@ -4,8 +4,8 @@ import pytest
 
 from detnewton.formats.settings import Curvature
 from detnewton.retrain.messages import Assignment
+from tests.retrain.bad_files import create_workers, generate_files
 from tests.retrain.simulation import Simulation
-from tests.retrain.test_bad_files import create_workers, generate_files
 
 
 @pytest.mark.parametrize(

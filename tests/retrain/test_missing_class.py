@@ -10,13 +10,8 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
+from tests.retrain.manifest_windows import ManifestSimulation, create_holders, generate_window, run_window
 from tests.retrain.simulation import Simulation
-from tests.retrain.test_incomplete_older_snapshots import (
-    ManifestSimulation,
-    create_holders,
-    generate_window,
-    run_window,
-)
 
 SHARDS = generate_hour(shard_count=20, rows_per_shard=500, feature_count=3, site_count=1, click_rate=0.2)
 FIRST, SECOND = list(SHARDS)[:2]

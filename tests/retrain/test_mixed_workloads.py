@@ -7,10 +7,11 @@ import random
 import pytest
 
 from detnewton.formats.splits import SplitSize
+from tests.retrain.bad_files import add_missing_cells, create_workers, generate_files
 from tests.retrain.datasets import assert_optimal
+from tests.retrain.random_faults import RandomFaultsWithHangs
+from tests.retrain.records import check_record
 from tests.retrain.simulation import Faults, Simulation, WorkerSpec
-from tests.retrain.test_bad_files import RandomFaultsWithHangs, add_missing_cells, create_workers, generate_files
-from tests.retrain.test_properties import check_record
 
 WORKLOADS = list(itertools.product([False, True], [False, True], ["fingerprints", "sizes"]))
 """Whether the model is encoded, whether files are packed, and what the manifest has. With sizes, there is no root."""

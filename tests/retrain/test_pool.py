@@ -1,9 +1,8 @@
 """A pool under faults, on the virtual clock: 24 workers in 3 sites, each with the times of 2.5M x 400."""
 
-import copy
 import itertools
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 
 import pytest
 
@@ -25,30 +24,7 @@ from tests.retrain.faults import (
 from tests.retrain.limits import check_limit, expect_exceeded_limit
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES, MEMORY_PER_FILE_BYTE
 from tests.retrain.simulation import Simulation, compute_model_gap
-
-HOURS = [generate_large_hour(hour) for hour in range(2)]
-PATHS = list(HOURS[0])
-NAMES = [worker.name for worker in create_pool(HOURS[0])]
-VICTIM = NAMES[3]
-
-
-@cache
-def run_first_hour():
-    simulation = Simulation(should_verify=False)
-    simulation.run_retrain(HOURS[0], workers=create_pool(HOURS[0]))
-    return simulation
-
-
-def run_warm(faults=None, reader_count=None, files=HOURS[1], has_slow_new_pages=False, **options):
-    simulation, first = Simulation(has_slow_new_pages=has_slow_new_pages), run_first_hour()
-    simulation.blobs, simulation.published = copy.copy(first.blobs), first.published
-    options.setdefault("workers", create_pool(files, reader_count))
-    return simulation.run_retrain(files, faults=faults, **options)
-
-
-@cache
-def run_undisturbed(reader_count=None, has_slow_new_pages=False):
-    return run_warm(reader_count=reader_count, has_slow_new_pages=has_slow_new_pages)
+from tests.retrain.warm_pool import HOURS, NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
 
 
 @pytest.fixture(params=[False, True], ids=["fast-pages", "slow-pages"])
@@ -70,11 +46,6 @@ def expect_exceeded_limit_with_slow_pages(reason):
     return pytest.mark.parametrize(
         "has_slow_new_pages", [False, pytest.param(True, marks=expect_exceeded_limit(reason))]
     )
-
-
-def assert_complete(result, files=HOURS[1]):
-    assert_optimal(result, files)
-    assert (result.model.coverage, result.model.missing_shards) == (1.0, [])
 
 
 def test_an_undisturbed_pool_reads_each_byte_once_and_moves_nothing(run_undisturbed):

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from detnewton.retrain import machine
 from tests.retrain import simulation
-from tests.retrain.test_bad_files import generate_files
+from tests.retrain.bad_files import generate_files
 
 
 class FailoverAfterSecondRound(simulation.Faults):

@@ -14,26 +14,16 @@ from detnewton.scheduler.division import Division
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.suspicion import RequestClock
 from detnewton.scheduler.workers import Worker
-from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
+from tests.retrain.datasets import assert_optimal, create_pool
 from tests.retrain.faults import DeadWorkers, LoadFailures, SlowMachines, UnreachableWorkers
 from tests.retrain.limits import check_limit, expect_exceeded_limit
 from tests.retrain.scenarios import Cluster, Fault, run_trials
 from tests.retrain.simulated_worker import DECODE_SECONDS, GRADIENT_SECONDS
 from tests.retrain.simulation import LATENCY_SECONDS, Faults, Simulation, WorkerSpec
+from tests.retrain.sized_files import assert_complete, create_files, create_workers
 
 GIGABYTE = 10**9
 READ_FAILURE = SplitFailure(message="storage is unavailable", is_input_error=False)
-
-
-def create_files(byte_counts, hour=0, site_count=1):
-    options = {"rows_per_shard": 20_000 // len(byte_counts), "feature_count": 3, "click_rate": 0.2}
-    files = generate_hour(hour, shard_count=len(byte_counts), site_count=site_count, **options)
-    return {path: replace(files[path], byte_count=int(size)) for path, size in zip(files, byte_counts, strict=True)}
-
-
-def create_workers(files, count):
-    [site] = {rows.site for rows in files.values()}
-    return [WorkerSpec(f"worker-{index}", site) for index in range(count)]
 
 
 def decode_checkpoint(simulation, commit):
@@ -50,11 +40,6 @@ def sum_bytes(simulation, result, workers):
     for response in decode_value(simulation.blobs[result.commits[-1].record_digest], RoundRecord).inputs.responses:
         byte_counts[response.contribution.worker] += table.byte_counts[response.splits].sum()
     return np.array(list(byte_counts.values()))
-
-
-def assert_complete(result, files):
-    assert_optimal(result, files)
-    assert (result.model.coverage, result.model.missing_shards) == (1.0, [])
 
 
 @pytest.mark.parametrize(("worker_count", "file_count"), [(3, 1), (8, 12), (24, 200)])

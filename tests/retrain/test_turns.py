@@ -5,32 +5,11 @@ import math
 import pytest
 
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.silence import SilenceHistory
-from tests.retrain.datasets import generate_hour
-from tests.retrain.simulation import Faults, Simulation
+from tests.retrain.simulation import Simulation
+from tests.retrain.turns import HOUR, SILENT_SHARD, TURN_SECONDS, AlternatingTurns
 
-TURN_SECONDS = 18
 TIMEOUT_SECONDS = 110
 """It expires 2 s into a turn, and a reader that recovers does so 4 s later."""
-HOUR = generate_hour(0, shard_count=20, rows_per_shard=500, feature_count=4)
-SILENT_SHARD = next(iter(HOUR))
-
-
-class AlternatingTurns(Faults):
-    def __init__(self, simulation, recovery_time):
-        self._simulation, self._recovery_time = simulation, recovery_time
-        self._history, self._turn_end_time = SilenceHistory(), TURN_SECONDS
-
-    def is_reachable(self, worker, now):
-        return worker != SILENT_SHARD or now >= self._recovery_time
-
-    def should_fail_over(self, now):
-        self._history.resume_times(members := self._simulation._machine.members)
-        if now < self._turn_end_time:
-            return False
-        self._history.save_times(members)
-        self._turn_end_time += TURN_SECONDS
-        return True
 
 
 @pytest.mark.parametrize(("recovery_time", "missing_shards"), [(math.inf, [SILENT_SHARD]), (TIMEOUT_SECONDS + 4, [])])

@@ -1,5 +1,6 @@
 """Running the real command."""
 
+import json
 import os
 import subprocess
 import sys
@@ -34,3 +35,14 @@ def suspend_process(process):
 
     process.suspend()
     wait_until(lambda: all(map(is_stopped, process.threads())))
+
+
+def run_audit(directory):
+    result = run_command("audit", "--state-directory", directory, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def run_successfully(*arguments):
+    result = run_command(*arguments)
+    assert result.returncode == 0, result.stderr

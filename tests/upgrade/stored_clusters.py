@@ -7,7 +7,7 @@ import re
 import socket
 
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_successfully
 from tests.support.http import send_request
 from tests.support.reference import compute_model_gap
 from tests.support.waiting import wait_until
@@ -16,19 +16,16 @@ from tests.support.waiting import wait_until
 CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]
 
 
-def run_checked(*arguments):
-    result = run_command(*arguments)
-    assert result.returncode == 0, result.stderr
     return result.stdout
 
 
 def audit_directory(directory):
-    return json.loads(run_checked("audit", "--state-directory", directory, "--json"))
+    return json.loads(run_successfully("audit", "--state-directory", directory, "--json"))
 
 
 def restore_backup(directory, state_directory):
     target = ["--data-directory", state_directory / "replicas/replica-0"]
-    run_checked("restore", directory / "backup", *target, "--minimum-version", 100)
+    run_successfully("restore", directory / "backup", *target, "--minimum-version", 100)
 
 
 def read_responses(directory):

@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 
-from experiments.estimator_0_1 import Shard, run_hours
+from tests.support.estimator_0_1 import Shard, run_hours
 from tests.support.reference import read_dataset
 
 

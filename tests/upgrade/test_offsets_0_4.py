@@ -2,9 +2,9 @@
 
 import tarfile
 
-from tests.history.test_gate_commands import run_retrain
 from tests.support.cluster import RunningCluster
-from tests.upgrade.test_releases import audit_directory
+from tests.support.retrains import retrain_hour
+from tests.upgrade.stored_clusters import audit_directory
 from tests.upgrade.write_offsets_0_4 import FIXTURE_PATH, write_hour
 
 
@@ -17,7 +17,7 @@ def test_records_pass_the_audit_and_the_checkpoint_supplies_the_means(tmp_path):
     cluster = RunningCluster(tmp_path / "data", tmp_path / "state", "--workers=1", replica_count=1)
     try:
         cluster.wait_until_ready()
-        faulty, healthy = run_retrain(cluster, 3), run_retrain(cluster, 4)
+        faulty, healthy = retrain_hour(cluster, 3), retrain_hour(cluster, 4)
     finally:
         cluster.stop()
     assert "clicks are missing" in faulty.reason and healthy.state == "published"

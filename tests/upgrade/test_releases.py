@@ -18,6 +18,7 @@ from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.formats.codec import read_format_version
 from detnewton.storage.archive.offline import iterate_chain, open_indexes, read_blob
+from tests.support.commands import run_successfully
 from tests.support.deployment import run_node
 from tests.support.reference import Dataset, compute_gap, read_dataset
 from tests.upgrade.stored_clusters import (
@@ -29,7 +30,6 @@ from tests.upgrade.stored_clusters import (
     read_responses,
     reserve_ports,
     restore_backup,
-    run_checked,
 )
 
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
@@ -218,8 +218,10 @@ def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):
         connection = ["--url", f"https://{HOST}:{replica_port}", "--connect-timeout", 120]
         connection += ["--token-file", credential_directory / "operator.token"]
         connection += ["--ca-file", credential_directory / "ca.crt"]
-        run_checked("retrain", "hour-6", "--wait", "--minimum-coverage", 1, "--warm-start", MODEL_PATH, *connection)
-        model = Model.decode_json(run_checked("model", "get", *connection))
+        run_successfully(
+            "retrain", "hour-6", "--wait", "--minimum-coverage", 1, "--warm-start", MODEL_PATH, *connection
+        )
+        model = Model.decode_json(run_successfully("model", "get", *connection))
     assert model.l2 == 1e-4
     assert_is_optimal(model, data_directory, "hour-6")
 
@@ -244,5 +246,5 @@ def test_model_file_gives_the_probabilities_of_its_release(extract_fixture, tmp_
     expected = np.load(model_path.with_suffix(".npy"))
     assert Model.load(model_path).format_version == json.loads(model_path.read_text())["format_version"]
     np.testing.assert_allclose(Model.load(model_path).predict_proba(pq.read_table(data_path)), expected, rtol=1e-12)
-    run_checked("predict", model_path, data_path, "--output", tmp_path / "scores.parquet")
+    run_successfully("predict", model_path, data_path, "--output", tmp_path / "scores.parquet")
     np.testing.assert_allclose(pq.read_table(tmp_path / "scores.parquet")["probability"], expected, rtol=1e-12)

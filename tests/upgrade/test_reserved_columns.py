@@ -11,7 +11,7 @@ import pytest
 
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError
-from tests.upgrade.stored_clusters import run_checked
+from tests.support.commands import run_successfully
 
 SALES_MODEL = '--set=models.sales={training={label="sale"}}'
 VIEWS_MODEL = '--set=models.views={training={label="view"}}'
@@ -38,7 +38,7 @@ def read_ids(directory):
 
 def rewrite_manifest(snapshot_directory):
     (snapshot_directory / "_manifest.json").unlink(missing_ok=True)
-    run_checked("manifest", snapshot_directory, "--write")
+    run_successfully("manifest", snapshot_directory, "--write")
 
 
 def assert_request_keeps_the_revert(client, snapshot, **settings):

@@ -6,7 +6,8 @@ from scipy.special import expit
 
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
-from tests.history.test_gate_commands import read_published_checkpoint, run_retrain
+from tests.support.checkpoints import read_published_checkpoint
+from tests.support.retrains import retrain_hour
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
 
@@ -28,14 +29,14 @@ def start_without_stored_fit(start_cluster, tmp_path, loss):
     options = ["--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"]
     arguments = tmp_path / "data", "--workers=1", "--curvature=pooled", *options * (loss == "checkpoint")
     cluster = start_cluster(*arguments, replica_count=1)
-    version = run_retrain(cluster, 0).version
+    version = retrain_hour(cluster, 0).version
     if loss == "hessian":
         cluster.stop()
         (index,) = open_indexes(cluster.state_directory)
         flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
         cluster = start_cluster(*arguments, replica_count=1)
     else:
-        assert run_retrain(cluster, 1).state == "published"
+        assert retrain_hour(cluster, 1).state == "published"
         (index,) = open_indexes(cluster.state_directory)
         wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
         cluster.client.revert_model(version)
@@ -44,11 +45,11 @@ def start_without_stored_fit(start_cluster, tmp_path, loss):
 
 @pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
 def test_hour_without_most_clicks_is_rejected(start_cluster, tmp_path, loss):
-    status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 2)
+    status = retrain_hour(start_without_stored_fit(start_cluster, tmp_path, loss), 2)
     assert status.state == "rejected" and "clicks are missing" in status.reason
 
 
 @pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
 def test_healthy_hour_is_published(start_cluster, tmp_path, loss):
-    status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 3)
+    status = retrain_hour(start_without_stored_fit(start_cluster, tmp_path, loss), 3)
     assert status.state == "published", status.reason

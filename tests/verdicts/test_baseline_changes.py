@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.verdicts.test_judge import SITES, build_hour, start_trainer
-from tests.verdicts.trainer import Trainer
+from tests.verdicts.site_hours import SITES, build_hour, start_trainer
+from tests.verdicts.trainer import Trainer, override_hour
 
 
 def build_scaled_hour(number, **factors):
@@ -13,12 +13,6 @@ def build_scaled_hour(number, **factors):
         columns["position"] = columns["price"][::-1] + 1
         columns.update({name: factor * columns[name] for name, factor in factors.items()})
     return hour
-
-
-def override_hour(trainer, hours, cause):
-    rejected = trainer.run_retrain(hours)
-    assert cause in "; ".join(rejected.violations)
-    trainer.publish_result(rejected)
 
 
 @pytest.mark.parametrize("cause", [None, "other units", "clicks are missing"])

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.verdicts.test_exact_scores import run_retrain, write_hour
-from tests.verdicts.test_segments import build_hour, draw_rows
+from tests.support.retrains import retrain_hour
+from tests.verdicts.campaign_hours import write_hour
+from tests.verdicts.country_hours import build_hour, draw_rows
 from tests.verdicts.trainer import Hour, Trainer
 
 
@@ -121,10 +122,10 @@ def test_an_excluded_column_excuses_no_missing_clicks(cluster):
         x, z = generator.normal([[0], [shift]], size=(2, 30_000))
         labels = generator.random(len(x)) < kept_share * expit(0.5 * x + z - 3)
         write_hour(cluster, hour, {"x": np.full_like(x, -99) if hour else x, "z": z, "label": labels})
-    assert run_retrain(cluster, 0).state == "published"
-    status = run_retrain(cluster, 1, exclude=["x"])
+    assert retrain_hour(cluster, 0).state == "published"
+    status = retrain_hour(cluster, 1, exclude=["x"])
     assert status.state == "rejected" and "clicks are missing" in status.reason
-    assert run_retrain(cluster, 2, exclude=["x"]).state == "published"
+    assert retrain_hour(cluster, 2, exclude=["x"]).state == "published"
 
 
 @pytest.mark.parametrize(("offset", "state"), [(np.log(10), "published"), (20.0, "rejected"), (0.0, "rejected")])
@@ -134,13 +135,13 @@ def test_a_new_offset_excuses_the_rise_of_the_click_rate_that_it_predicts(cluste
         values = generator.normal(size=30_000)
         columns = {"x": values, "label": generator.random(len(values)) < expit(values - 4 + hour * np.log(10))}
         write_hour(cluster, hour, columns | ({"sampling": np.full_like(values, offset)} if hour else {}))
-    assert run_retrain(cluster, 0).state == "published"
-    assert run_retrain(cluster, 1, offset="sampling").state == state
+    assert retrain_hour(cluster, 0).state == "published"
+    assert retrain_hour(cluster, 1, offset="sampling").state == state
 
 
 def test_a_segment_keeps_its_name_when_its_integer_column_becomes_floating_point(cluster):
     for hour, dtype in enumerate([np.int64, np.float64]):
         columns = draw_rows(hour, {"de": 1 - hour})
         write_hour(cluster, hour, columns | {"country": (columns["country"] == "de").astype(dtype)})
-        status = run_retrain(cluster, hour, segments=["country"])
+        status = retrain_hour(cluster, hour, segments=["country"])
     assert status.state == "rejected" and 'country="1"' in status.reason

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.verdicts.test_judge import build_hour
+from tests.verdicts.site_hours import build_hour
 from tests.verdicts.trainer import Trainer
 
 

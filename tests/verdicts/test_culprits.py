@@ -6,14 +6,8 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from tests.support.known_issues import check_expectation, expect_known_issue
-from tests.verdicts.test_judge import build_hour, start_trainer
-from tests.verdicts.trainer import Hour, Trainer
-
-
-def change_column(hour, name, transform):
-    for columns in hour.sites.values():
-        columns[name] = transform(columns.get(name))
-    return hour
+from tests.verdicts.site_hours import build_hour, start_trainer
+from tests.verdicts.trainer import Hour, Trainer, change_column
 
 
 def set_non_click_cell(hour, name, value):

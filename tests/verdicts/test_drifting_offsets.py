@@ -5,8 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.support.known_issues import check_expectation, expect_known_issue
-from tests.verdicts.test_known_issues import compute_log_loss
-from tests.verdicts.trainer import Hour, Trainer
+from tests.verdicts.trainer import Hour, Trainer, compute_log_loss
 
 
 def build_drifting_hour(number, deviation, compute_margins):

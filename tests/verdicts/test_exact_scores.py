@@ -1,16 +1,14 @@
 """The gate's log-loss of the model in service is the one that `Model` computes from the same rows."""
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.csv
-import pyarrow.parquet as pq
 import pytest
-from scipy.special import expit
 
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.verdicts.baseline import build_unknown_baseline
 from detnewton.verdicts.served_model import build_served_model
-from tests.verdicts.test_judge import build_hour
+from tests.support.retrains import retrain_hour
+from tests.verdicts.campaign_hours import count_read_bytes, generate_columns, write_hour
+from tests.verdicts.site_hours import build_hour
 from tests.verdicts.trainer import Trainer
 
 SERVED_SETTINGS = {"features": ["x", "price", "campaign"], "categorical": ["campaign"], "offset": "prior"}
@@ -24,36 +22,10 @@ CHANGED_SETTINGS = [
 ]
 
 
-def generate_columns(seed, row_count):
-    generator = np.random.default_rng(seed)
-    columns = dict(zip(["x", "price", "prior", "noise"], generator.normal(size=(4, row_count)), strict=True))
-    columns["campaign"] = generator.integers(0, 100, row_count)
-    margins = columns["x"] + columns["price"] + columns["prior"] + np.sin(columns["campaign"]) - 2
-    return columns | {"price": columns["price"] + 3, "label": (generator.random(row_count) < expit(margins)) * 1}
-
-
 @pytest.fixture
 def cluster(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     return start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
-
-
-def write_hour(cluster, hour, columns, suffix="parquet"):
-    (directory := cluster.data_directory / f"hour-{hour}").mkdir()
-    write_table, table = pq.write_table if suffix == "parquet" else pyarrow.csv.write_csv, pa.table(columns)
-    for index, part in enumerate([table[:300], table[300:]]):
-        write_table(part, directory / f"part-{index}.{suffix}")
-    (directory / "_SUCCESS").touch()
-
-
-def run_retrain(cluster, hour, **settings):
-    return cluster.client.wait_for_retrain(
-        cluster.client.submit_retrain(f"hour-{hour}", **settings), timeout_seconds=120
-    )
-
-
-def count_read_bytes(client, status):
-    return sum(sum(client.get_round(item.version).read_byte_counts.values()) for item in status.rounds)
 
 
 def check_served_loss(status, model, columns):
@@ -66,9 +38,9 @@ def check_served_loss(status, model, columns):
 def test_changed_columns_offsets_and_categories_are_scored_exactly(cluster, suffix):
     write_hour(cluster, 0, generate_columns(0, 20_000), suffix)
     write_hour(cluster, 1, columns := generate_columns(1, 1000), suffix)
-    model = cluster.client.get_model(run_retrain(cluster, 0, **SERVED_SETTINGS).version)
+    model = cluster.client.get_model(retrain_hour(cluster, 0, **SERVED_SETTINGS).version)
     for settings in CHANGED_SETTINGS:
-        status = run_retrain(cluster, 1, publish=False, **settings)
+        status = retrain_hour(cluster, 1, publish=False, **settings)
         assert len(cluster.client.get_model(status.version).feature_names) < len(model.feature_names)
         check_served_loss(status, model, columns)
 
@@ -79,8 +51,8 @@ def test_the_training_mean_replaces_an_absent_or_invalid_column(cluster, cell):
     columns = generate_columns(1, 5000)
     del columns["price"]
     write_hour(cluster, 1, columns | ({} if cell is None else {"price": [cell] * 5000}))
-    model = cluster.client.get_model(run_retrain(cluster, 0, features=["x", "price"]).version)
-    status = run_retrain(cluster, 1, features=["x"])
+    model = cluster.client.get_model(retrain_hour(cluster, 0, features=["x", "price"]).version)
+    status = retrain_hour(cluster, 1, features=["x"])
     check_served_loss(status, model, columns | {"price": np.full(5000, training_columns["price"].mean())})
     assert status.state == "published", status.reason
 
@@ -90,9 +62,9 @@ def test_missing_cells_are_scored_by_the_indicator_of_the_model_in_service(clust
         columns = generate_columns(hour, 5000)
         columns["price"][::7] = np.nan
         write_hour(cluster, hour, columns)
-    model = cluster.client.get_model(run_retrain(cluster, 0, missing="indicator").version)
+    model = cluster.client.get_model(retrain_hour(cluster, 0, missing="indicator").version)
     for excluded in ("noise", "price"):
-        status = run_retrain(cluster, 1, publish=False, missing="indicator", exclude=[excluded])
+        status = retrain_hour(cluster, 1, publish=False, missing="indicator", exclude=[excluded])
         check_served_loss(status, model, columns)
 
 
@@ -100,10 +72,10 @@ def test_the_hour_after_a_change_reuses_the_cached_rows_without_their_correction
     hours = [generate_columns(hour, 5000) for hour in range(3)]
     for hour, columns in enumerate(hours):
         write_hour(cluster, hour, columns)
-    first = run_retrain(cluster, 0, features=["x", "prior"])
-    changed = run_retrain(cluster, 1, features=["x"], window=2)
+    first = retrain_hour(cluster, 0, features=["x", "prior"])
+    changed = retrain_hour(cluster, 1, features=["x"], window=2)
     cluster.client.override_gate(changed.id)
-    model, status = cluster.client.get_model(), run_retrain(cluster, 2, features=["x"], window=3)
+    model, status = cluster.client.get_model(), retrain_hour(cluster, 2, features=["x"], window=3)
     check_served_loss(status, model, {name: np.concatenate([item[name] for item in hours]) for name in hours[0]})
     assert 0 < count_read_bytes(cluster.client, status) < count_read_bytes(cluster.client, first)
 

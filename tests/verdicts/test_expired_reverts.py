@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from detnewton.verdicts.baseline import build_unknown_baseline
-from tests.verdicts.test_baseline_changes import override_hour
-from tests.verdicts.test_judge import SITES, build_hour
-from tests.verdicts.trainer import Trainer
+from tests.verdicts.site_hours import SITES, build_hour
+from tests.verdicts.trainer import Trainer, override_hour
 
 
 class VersionedTrainer(Trainer):

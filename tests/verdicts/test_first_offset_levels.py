@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.known_issues import check_expectation, expect_known_issue
-from tests.verdicts.test_offsets import FAULTS, build_hour
+from tests.verdicts.offset_hours import FAULTS, build_hour
 from tests.verdicts.trainer import Trainer
 
 

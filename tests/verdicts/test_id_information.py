@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.verdicts.test_exact_scores import run_retrain, write_hour
+from tests.support.retrains import retrain_hour
+from tests.verdicts.campaign_hours import write_hour
 
 
 def generate_columns(seed, row_count=60_000):
@@ -18,7 +19,7 @@ def cluster(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", "--workers=2", "--relays=1", "--ids=ad,user", replica_count=1)
     write_hour(cluster, 0, generate_columns(0))
-    run_retrain(cluster, 0)
+    retrain_hour(cluster, 0)
     return cluster
 
 
@@ -28,23 +29,25 @@ def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluste
         write_hour(cluster, hour, columns)
     write_hour(cluster, 5, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
 
-    assert run_retrain(cluster, 1).state == "published"
-    assert "the ids of 'ad' no longer predict the clicks" in run_retrain(cluster, 2).reason
-    window = run_retrain(cluster, 4, window=3)
+    assert retrain_hour(cluster, 1).state == "published"
+    assert "the ids of 'ad' no longer predict the clicks" in retrain_hour(cluster, 2).reason
+    window = retrain_hour(cluster, 4, window=3)
     assert (window.state, set(window.skipped_snapshots)) == ("published", {"hour-2", "hour-3"})
-    assert run_retrain(cluster, 5).state == "published"
+    assert retrain_hour(cluster, 5).state == "published"
 
 
 @pytest.mark.xfail(strict=True, reason="the older snapshot's opposite effects cancel the candidate's gain")
 def test_renumbered_ids_are_fit_in_a_window(cluster):
     write_hour(cluster, 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
-    assert run_retrain(cluster, 1, window=2).state == "published"
+    assert retrain_hour(cluster, 1, window=2).state == "published"
 
 
-@pytest.mark.xfail(strict=True, reason="the measured loss of a small hour is noisy, and excuses a third of the optimism")
+@pytest.mark.xfail(
+    strict=True, reason="the measured loss of a small hour is noisy, and excuses a third of the optimism"
+)
 def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     write_hour(cluster, 1, generate_columns(1, 3000))
-    status, rows = run_retrain(cluster, 1), generate_columns(2)
+    status, rows = retrain_hour(cluster, 1), generate_columns(2)
 
     margins = [cluster.client.get_model(version).compute_margins(rows) for version in (status.version, "published")]
     loss, served_loss = np.logaddexp(0, margins * (1 - 2 * rows["label"])).mean(axis=1)

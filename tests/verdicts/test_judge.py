@@ -1,31 +1,11 @@
 import numpy as np
 import pytest
-from scipy.special import expit
 
 from detnewton.formats.codec import encode_value
 from detnewton.legacy.gate_baseline import convert_checkpoint
 from tests.verdicts.ordinary_traffic import generate_ordinary_hours
-from tests.verdicts.trainer import Hour, Trainer
-
-SITES = ("east", "west", "north", "south")
-
-
-def build_hour(number, row_count=3000, intercept=-2.0, strength=1.0, units=(1, 1, 1, 1), sites=SITES):
-    """`units` are each site's factor on the column `price`."""
-    generator, site_columns = np.random.default_rng(number), {}
-    for site, unit in zip(sites, units, strict=False):
-        relevance, price = generator.normal(size=row_count), generator.lognormal(0, 0.7, row_count)
-        labels = generator.random(row_count) < expit(strength * (relevance - 0.3 * price + 0.4) + intercept)
-        site_columns[site] = {"relevance": relevance, "price": unit * price, "label": labels}
-    return Hour(number, site_columns)
-
-
-def start_trainer(hour_count=6, **settings):
-    trainer, hours = Trainer(**({"window": 6} | settings)), [build_hour(number) for number in range(hour_count)]
-    result = trainer.run_retrain(hours)
-    assert (result.violations, result.skipped) == ([], {})
-    return trainer, hours
-
+from tests.verdicts.site_hours import SITES, build_hour, start_trainer
+from tests.verdicts.trainer import Trainer
 
 DEFECTS = pytest.mark.parametrize(
     ("defect", "cause"),

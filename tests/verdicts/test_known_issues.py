@@ -6,16 +6,9 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from tests.support.known_issues import check_expectation, expect_known_issue
-from tests.verdicts import test_judge
-from tests.verdicts.test_culprits import change_column
-from tests.verdicts.test_offsets import build_hour, start_trainer
-from tests.verdicts.trainer import Hour, Trainer
-
-
-def compute_log_loss(model, hour):
-    columns = hour.sites["site"]
-    margins = model.compute_margins(columns)
-    return np.mean(np.logaddexp(0, margins) - columns["label"] * margins)
+from tests.verdicts import site_hours
+from tests.verdicts.offset_hours import build_hour, start_trainer
+from tests.verdicts.trainer import Hour, Trainer, change_column, compute_log_loss
 
 
 @pytest.mark.parametrize(
@@ -89,7 +82,7 @@ def test_a_rescaled_offset_that_the_features_explain_entirely_is_rejected():
 
 @pytest.mark.parametrize(("factor", "shift"), [(10, 0), (1, 20)])
 def test_a_first_window_skips_an_older_hour_with_a_small_change_of_units(factor, shift):
-    window = [test_judge.build_hour(number) for number in range(4)]
+    window = [site_hours.build_hour(number) for number in range(4)]
     change_column(window[1], "relevance", lambda values: factor * values + shift)
     result = Trainer(window=4).run_retrain(window)
     coefficient = result.model.coefficients[result.model.feature_names.index("relevance")]

@@ -11,9 +11,9 @@ from scipy.special import expit
 
 from detnewton.formats.settings import TrainingSettings
 from tests.support.commands import run_command
+from tests.support.retrains import retrain_hour
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
-from tests.verdicts.test_exact_scores import run_retrain
 
 ATTRIBUTION_HOURS = 3
 
@@ -72,7 +72,7 @@ def test_the_recipe_publishes_the_true_conversion_rate(start_cluster, tmp_path):
     for hour in (5, 6):
         run_pipeline(root, hour)
         wait_for_publication(hour - ATTRIBUTION_HOURS)
-        assert run_retrain(cluster, hour, window=4).state == "published"
+        assert retrain_hour(cluster, hour, window=4).state == "published"
 
     early_id = client.submit_retrain("hour-4", model="conversion")
     wait_until(lambda: "has no _LABELS_FINAL file yet" in client.get_retrain(early_id).reason)
@@ -80,7 +80,7 @@ def test_the_recipe_publishes_the_true_conversion_rate(start_cluster, tmp_path):
     wait_for_publication(4)
     assert client.get_retrain(early_id).served_evaluation.calibration == pytest.approx(1, abs=0.025)
 
-    status = run_retrain(cluster, 7, model="unmarked", label="converted", features=["x", "is_expensive"])
+    status = retrain_hour(cluster, 7, model="unmarked", label="converted", features=["x", "is_expensive"])
     print("CAL", compute_calibrations(client.get_model(status.version, model="unmarked")))
     assert compute_calibrations(client.get_model(status.version, model="unmarked")).max() < 0.6
 

@@ -8,7 +8,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
 from detnewton.legacy.gate_baseline import convert_checkpoint
-from tests.verdicts.test_judge import SITES, build_hour
+from tests.verdicts.site_hours import SITES, build_hour
 from tests.verdicts.trainer import Trainer, summarize_rows
 
 

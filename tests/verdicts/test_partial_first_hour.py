@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.verdicts.test_provisional_units import build_currency_hour, run_retrain
-from tests.verdicts.trainer import Trainer
+from tests.verdicts.site_hours import build_currency_hour
+from tests.verdicts.trainer import Trainer, judge_hours
 
 
 @pytest.mark.parametrize(
@@ -13,19 +13,19 @@ from tests.verdicts.trainer import Trainer
 )
 def test_an_hour_with_a_minority_of_rows_in_other_units_does_not_revise_provisional_units(has_returned_site):
     trainer, hours = Trainer(window=3), [build_currency_hour(number, small_site_unit=1) for number in range(3)]
-    assert run_retrain(trainer, hours[:1], ["south"]) == ([], [])
+    assert judge_hours(trainer, hours[:1], ["south"]) == ([], [])
     for hour in hours[1:]:  # The excluded rows of hour-0 never return.
         if not has_returned_site:
             del hour.sites["south"]
     next(iter(hours[1].sites.values()))["price"][:2000] *= 1000
-    assert "column 'price' has other units" in "; ".join(run_retrain(trainer, hours[1:2])[0])
-    assert run_retrain(trainer, hours[1:]) == ([], ["hour-1"])
+    assert "column 'price' has other units" in "; ".join(judge_hours(trainer, hours[1:2])[0])
+    assert judge_hours(trainer, hours[1:]) == ([], ["hour-1"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No worker has read a row of the missing site.")
 def test_a_partial_model_is_not_published_if_it_mispredicts_the_missing_site():
     trainer, hour = Trainer(window=3), build_currency_hour(0)
-    violations, _ = run_retrain(trainer, [hour], ["south"])
+    violations, _ = judge_hours(trainer, [hour], ["south"])
     columns = hour.sites["south"]
     margins = trainer.model.compute_margins(columns)
     assert violations or np.mean(np.logaddexp(0, margins) - columns["label"] * margins) < np.log(2)
@@ -36,5 +36,5 @@ def test_complete_hours_are_accepted_if_the_first_lacked_the_only_file_of_a_site
     trainer, hours = Trainer(window=3), [build_currency_hour(number) for number in range(2)]
     north, south = hours[1].sites["north"], hours[1].sites.pop("south")
     hours[1].sites["north"] = {name: np.concatenate([north[name], south[name]]) for name in north}
-    run_retrain(trainer, hours[:1], ["south"])
-    assert run_retrain(trainer, hours, ["south"]) == ([], [])
+    judge_hours(trainer, hours[:1], ["south"])
+    assert judge_hours(trainer, hours, ["south"]) == ([], [])

@@ -3,7 +3,7 @@
 import pyarrow as pa
 
 from tests.support.shards import build_columns, write_columns
-from tests.verdicts.test_windows import run_retrain
+from tests.verdicts.defective_hours import retrain_window
 
 
 def test_newest_hour_with_another_vector_length_does_not_remove_the_older_ones(start_cluster, tmp_path):
@@ -13,6 +13,6 @@ def test_newest_hour_with_another_vector_length_does_not_remove_the_older_ones(s
         write_columns(directory / "part-0.parquet", {"vector": vectors, "label": columns["label"]})
         (directory / "_SUCCESS").touch()
     client = start_cluster(tmp_path / "data", "--workers=1", "--window=4", replica_count=1).client
-    assert sorted(run_retrain(client, 2, gate=False).skipped_snapshots) == ["hour-0", "hour-1"]
-    assert list(run_retrain(client, 3, gate=False).skipped_snapshots) == ["hour-2"]
+    assert sorted(retrain_window(client, 2, gate=False).skipped_snapshots) == ["hour-0", "hour-1"]
+    assert list(retrain_window(client, 3, gate=False).skipped_snapshots) == ["hour-2"]
     assert client.get_model().older_snapshots == ["hour-1", "hour-0"]

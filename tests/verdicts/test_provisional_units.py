@@ -3,22 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.verdicts.test_judge import SITES, build_hour
-from tests.verdicts.trainer import Hour, Trainer
-
-
-def build_currency_hour(number, unit=1, small_site_unit=1000, max_price=3.0):
-    """The site `south` has 6% of the rows. Without `max_price`, the tail leaves the peak of some hours unknown."""
-    sites = build_hour(number).sites
-    for site, columns in sites.items():
-        columns["price"] = np.minimum(columns["price"], max_price) * unit * (small_site_unit if site == "south" else 1)
-    return Hour(number, sites | {"south": {name: values[:600] for name, values in sites["south"].items()}})
-
-
-def run_retrain(trainer, hours, down_sites=()):
-    trainer.down_sites = set(down_sites)
-    result = trainer.run_retrain(hours)
-    return result.violations, list(result.skipped)
+from tests.verdicts.site_hours import SITES, build_currency_hour, build_hour
+from tests.verdicts.trainer import Trainer, judge_hours
 
 
 @pytest.mark.parametrize("small_site_unit", [1000, 1e6])
@@ -30,46 +16,46 @@ def test_complete_hours_are_accepted_after_partial_first_hours(
 ):
     trainer, hours = Trainer(window=3), [build_currency_hour(n, 1, small_site_unit, max_price) for n in range(6)]
     for count in range(1, partial_hour_count + 1):
-        assert run_retrain(trainer, hours[:count], ["south"]) == ([], [])
+        assert judge_hours(trainer, hours[:count], ["south"]) == ([], [])
     for count in range(partial_hour_count + (not has_follow_up), 7):
-        assert run_retrain(trainer, hours[:count]) == ([], [])
-    [violation], _ = run_retrain(trainer, [*hours, build_currency_hour(6, 0.001, small_site_unit)])
+        assert judge_hours(trainer, hours[:count]) == ([], [])
+    [violation], _ = judge_hours(trainer, [*hours, build_currency_hour(6, 0.001, small_site_unit)])
     assert "column 'price' has other units" in violation
 
 
 def test_a_complete_hour_is_accepted_if_the_missing_rows_never_return():
     trainer, first = Trainer(window=3), build_currency_hour(0)
-    run_retrain(trainer, [first], ["south"])
-    assert run_retrain(trainer, [build_currency_hour(1)]) == ([], [])
+    judge_hours(trainer, [first], ["south"])
+    assert judge_hours(trainer, [build_currency_hour(1)]) == ([], [])
 
 
 def test_a_column_that_is_added_during_an_outage_is_measured_again():
     trainer, hours = Trainer(window=2), [build_currency_hour(number) for number in range(4)]
     for columns in hours[0].sites.values():
         del columns["price"]
-    run_retrain(trainer, hours[:1])
-    assert run_retrain(trainer, hours[1:2], ["south"]) == ([], [])
-    assert run_retrain(trainer, hours[1:3]) == ([], [])
+    judge_hours(trainer, hours[:1])
+    assert judge_hours(trainer, hours[1:2], ["south"]) == ([], [])
+    assert judge_hours(trainer, hours[1:3]) == ([], [])
 
 
 def test_units_that_an_override_adopts_during_an_outage_are_measured_again():
     trainer, hours = Trainer(window=3), [build_currency_hour(0), *(build_currency_hour(n, 1e-6) for n in (1, 2))]
-    run_retrain(trainer, hours[:1])
+    judge_hours(trainer, hours[:1])
     trainer.down_sites = {"south"}
     trainer.publish_result(trainer.run_retrain(hours[:2]))
-    assert run_retrain(trainer, hours) == ([], ["hour-0"])
+    assert judge_hours(trainer, hours) == ([], ["hour-0"])
 
 
 @pytest.mark.parametrize("down_sites", [[], ["south"]])
 @pytest.mark.parametrize("units", [[1000] * 4, [0.001] * 4, [1e4, 1, 1, 1]])
 def test_a_change_of_units_is_rejected_after_a_partial_first_hour(units, down_sites):
     trainer, hours = Trainer(window=2), [build_hour(0), build_hour(1, units=units)]
-    run_retrain(trainer, hours[:1], SITES[3:])
-    assert "column 'price' has other units" in "; ".join(run_retrain(trainer, hours, down_sites)[0])
+    judge_hours(trainer, hours[:1], SITES[3:])
+    assert "column 'price' has other units" in "; ".join(judge_hours(trainer, hours, down_sites)[0])
 
 
 def test_a_complete_hour_that_partial_ones_outvote_returns_to_the_next_window():
     trainer, hours = Trainer(window=4), [build_currency_hour(number) for number in range(4)]
     hours[0].sites["central"] = hours[0].sites.pop("south")
-    assert run_retrain(trainer, hours[:3], ["south"]) == ([], ["hour-0"])
-    assert run_retrain(trainer, hours) == ([], [])
+    assert judge_hours(trainer, hours[:3], ["south"]) == ([], ["hour-0"])
+    assert judge_hours(trainer, hours) == ([], [])

@@ -9,8 +9,9 @@ from scipy.special import expit
 from tests.optimizer.datasets import generate_rows
 from tests.support.http import send_request
 from tests.support.metrics import compute_expected_metrics
+from tests.support.retrains import retrain_hour
 from tests.support.waiting import wait_until
-from tests.verdicts.test_exact_scores import count_read_bytes, generate_columns, run_retrain, write_hour
+from tests.verdicts.campaign_hours import count_read_bytes, generate_columns, write_hour
 
 
 def check_evaluation(status, model, columns):
@@ -48,10 +49,10 @@ def test_metrics_agree_with_scikit_learn(start_cluster, tmp_path):
         ({"features": ["x"], "gate": False, "publish": False}, "candidate"),
     ]
     write_weighted_hour(cluster, 0)
-    assert run_retrain(cluster, 0).served_evaluation is None
+    assert retrain_hour(cluster, 0).served_evaluation is None
     for hour, (settings, expected_state) in enumerate(cases, 1):
         columns, model = write_weighted_hour(cluster, hour), cluster.client.get_model()
-        status = run_retrain(cluster, hour, **settings)
+        status = retrain_hour(cluster, hour, **settings)
         assert status.state == expected_state, status.reason
         check_evaluation(status, model, columns)
 
@@ -72,8 +73,8 @@ def test_gauges_show_each_models_last_new_snapshot_after_a_failover(start_cluste
     for hour, click_share in enumerate([1, 1, 1, 0.3]):
         write_weighted_hour(cluster, hour, click_share)
     for name, hour, expected_state in ("default", 3, "rejected"), ("other", 2, "published"):
-        run_retrain(cluster, 1, model=name)
-        evaluation = (status := run_retrain(cluster, hour, model=name)).served_evaluation
+        retrain_hour(cluster, 1, model=name)
+        evaluation = (status := retrain_hour(cluster, hour, model=name)).served_evaluation
         assert (status.state, evaluation.is_in_sample) == (expected_state, False)
         expected |= {
             (key, name): getattr(evaluation, key) for key in ("log_loss", "normalized_entropy", "auc", "version")
@@ -84,9 +85,9 @@ def test_gauges_show_each_models_last_new_snapshot_after_a_failover(start_cluste
             expected["bin_actual_ratio", str(index), name] = item.click_rate
     assert expected["calibration_ratio", "default"] == pytest.approx(1 / 0.3, rel=0.1)
 
-    assert run_retrain(cluster, 2, model="other", l2=1e-5).served_evaluation.is_in_sample
-    assert run_retrain(cluster, 3, model="other", publish=False).served_evaluation
-    assert run_retrain(cluster, 0, model="other", allow_older=True).served_evaluation
+    assert retrain_hour(cluster, 2, model="other", l2=1e-5).served_evaluation.is_in_sample
+    assert retrain_hour(cluster, 3, model="other", publish=False).served_evaluation
+    assert retrain_hour(cluster, 0, model="other", allow_older=True).served_evaluation
     cluster.kill_node(leader := cluster.get_leader())
 
     for name in {node["name"] for node in cluster.read_description()["coordinators"]} - {leader}:
@@ -99,8 +100,8 @@ def test_summaries_give_estimates_without_another_read(start_cluster, tmp_path):
     for hour in range(2):
         features, labels = generate_rows(2_000_000, 1, seed=hour, intercept=-1 - hour / 5, strength=1 + hour / 10)
         write_hour(cluster, hour, columns := {"x": features[:, 0], "label": labels})
-    model = cluster.client.get_model(run_retrain(cluster, 0).version)
-    status = run_retrain(cluster, 1)
+    model = cluster.client.get_model(retrain_hour(cluster, 0).version)
+    status = retrain_hour(cluster, 1)
 
     expected = compute_expected_metrics(labels, model.predict_proba(columns))
     assert status.served_evaluation.is_estimate

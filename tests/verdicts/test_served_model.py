@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
-from tests.history.test_gate_commands import read_published_checkpoint
+from tests.support.checkpoints import read_published_checkpoint
 from tests.support.shards import write_columns
 
 NUMERIC_NAMES = [f"x{index}" for index in range(30)]

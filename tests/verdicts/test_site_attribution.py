@@ -3,43 +3,21 @@
 import numpy as np
 import pytest
 
-from detnewton.formats.reports import RetrainState
 from detnewton.scheduler.messages import SplitFailure
-from tests.retrain.datasets import generate_rows
 from tests.retrain.faults import DeadWorkers, LoadFailures
-from tests.retrain.simulation import Rows, Simulation, WorkerSpec
+from tests.retrain.simulation import WorkerSpec
+from tests.retrain.site_simulation import (
+    OWN_PATHS,
+    POOLS,
+    ROW_COUNTS,
+    SITES,
+    SiteSimulation,
+    assert_published,
+    build_disk_workers,
+    build_files,
+)
 
-SITES = ("east", "west", "north")
-ROW_COUNTS = dict.fromkeys(SITES, 6000)
 READ_FAILURE = SplitFailure(message="I/O error", is_input_error=False)
-POOLS = [WorkerSpec(site, site) for site in SITES]
-
-
-def build_files(seed, row_counts, is_partitioned=True):
-    """A file is named after its site. Other files belong to no site."""
-    return {
-        name: Rows(
-            *generate_rows(row_count, seed=10 * seed + index),
-            site=name if is_partitioned and name in SITES else "",
-            byte_count=None if row_count else 500,
-        )
-        for index, (name, row_count) in enumerate(row_counts.items())
-    }
-
-
-class SiteSimulation(Simulation):
-    """A worker with `paths` has those files on its disk, and any other reads the leader's storage."""
-
-    def __init__(self):
-        super().__init__(should_verify=False)
-
-    def list_files(self, spec, age):
-        files = self._site_files[age, ""] | self._site_files[age, spec.site]
-        return [file for path, file in files.items() if spec.paths is None or path in spec.paths], spec.paths is None
-
-
-def assert_published(result):
-    assert result.outcome.state is RetrainState.PUBLISHED, result.outcome.reason
 
 
 @pytest.mark.parametrize("null_row_count", [1, 3000])
@@ -101,20 +79,10 @@ def test_excluded_files_on_the_workers_disks_excuse_only_their_own_site(row_coun
     assert [check.site for check in result.outcome.gate.failed_checks] == ([absent_site] if absent_site else [])
 
 
-def build_disk_workers(paths_by_worker, down_workers=()):
-    """A worker's name starts with its site."""
-    return [
-        WorkerSpec(name, name.split("-")[0], paths=frozenset(paths))
-        for name, paths in paths_by_worker.items()
-        if name not in down_workers
-    ]
-
-
 def list_absent_sites(result):
     return [check.site for check in result.outcome.gate.failed_checks]
 
 
-OWN_PATHS = {site: [site] for site in SITES}
 RING_PATHS = {"east": ["east", "north"], "west": ["west", "east"], "north": ["north", "west"]}
 
 

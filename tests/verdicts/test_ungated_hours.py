@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.verdicts.test_offsets import build_hour, start_trainer
+from tests.verdicts.offset_hours import build_hour, start_trainer
 from tests.verdicts.trainer import Trainer
 
 

@@ -8,48 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton import Model
-from detnewton.data.manifest import build_manifest, write_manifest
-from detnewton.formats.settings import DataSettings
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
-from tests.support.shards import build_columns, write_columns
+from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
-
-ROW_COUNT = 3000
-DEFECTS = {
-    "lost clicks": lambda columns: {"label": columns["label"] * (np.arange(ROW_COUNT) % 5 == 0)},
-    "unrelated labels": lambda columns: {"label": np.roll(columns["label"], 1)},
-    "other units": lambda columns: {"x1": 1e6 * columns["x1"]},
-    "null cell": lambda columns: {"x2": [None, *columns["x2"][1:].tolist()]},
-    "truncated file": lambda columns: {},
-}
-
-
-class Hours:
-    """The snapshots in a data root. Each has two files."""
-
-    def __init__(self, root):
-        self.root, self.defects, self._write_count = root, {}, 0
-
-    def list_paths(self, *snapshots):
-        return [self.root / snapshot / f"part-{index}.parquet" for snapshot in snapshots for index in range(2)]
-
-    def write_hour(self, number, defect=None, feature_count=4):
-        snapshot = f"hour-{number}"
-        (self.root / snapshot / "_manifest.json").unlink(missing_ok=True)
-        for path in self.list_paths(snapshot):
-            self._write_count += 1
-            columns = build_columns(ROW_COUNT, 5, self._write_count)
-            columns = {name: columns[name] for name in (*list(columns)[:feature_count], "label")}
-            write_columns(path, columns | (DEFECTS[defect](columns) if defect else {}))
-        if defect == "truncated file":
-            os.truncate(path, 1000)
-        (self.root / snapshot / "_SUCCESS").touch()
-        self.defects[snapshot] = defect
-
-    def add_manifest(self, snapshot):
-        directory = str(self.root / snapshot)
-        write_manifest(directory, DataSettings(), build_manifest(directory, DataSettings()))
+from tests.verdicts.defective_hours import DEFECTS, Hours, retrain_window
 
 
 @pytest.fixture
@@ -58,10 +21,6 @@ def hours(tmp_path):
     for number in range(3):
         hours.write_hour(number)
     return hours
-
-
-def run_retrain(client, number, **settings):
-    return client.wait_for_retrain(client.submit_retrain(f"hour-{number}", **settings), timeout_seconds=90)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DETNEWTON_TEST_SEEDS", "2"))))
@@ -74,7 +33,7 @@ def test_every_published_model_is_the_optimum_of_the_fit_hours(start_cluster, ho
         return str(generator.choice(list(DEFECTS))) if generator.random() < 0.4 else None
 
     def check_retrain(number, **settings):
-        status, snapshot = run_retrain(cluster.client, number, **settings), f"hour-{number}"
+        status, snapshot = retrain_window(cluster.client, number, **settings), f"hour-{number}"
         if hours.defects[snapshot]:
             assert status.state in ("rejected", "failed"), hours.defects[snapshot]
             return
@@ -105,57 +64,59 @@ def test_every_published_model_is_the_optimum_of_the_fit_hours(start_cluster, ho
 def test_a_verdict_outlasts_the_leader_the_settings_and_a_manifest_until_an_override(start_cluster, hours):
     cluster = start_cluster(hours.root, "--workers=1", "--window=3")
     client = cluster.client
-    run_retrain(client, 2)
+    retrain_window(client, 2)
     hours.write_hour(3, "lost clicks")
-    rejected = run_retrain(client, 3, features=["x*"] * 2000)  # Too long for the retrain's record.
+    rejected = retrain_window(client, 3, features=["x*"] * 2000)  # Too long for the retrain's record.
     assert rejected.state == "rejected"
     cluster.kill_node(cluster.get_leader())
     hours.add_manifest("hour-3")
     hours.write_hour(4)
-    candidate = run_retrain(client, 4, l2=1e-4, publish=False)  # An override does not replace a newer snapshot's model.
+    candidate = retrain_window(
+        client, 4, l2=1e-4, publish=False
+    )  # An override does not replace a newer snapshot's model.
     assert "clicks are missing" in candidate.skipped_snapshots["hour-3"]
     assert client.get_model(candidate.version).older_snapshots == ["hour-2", "hour-1"]
     client.override_gate(rejected.id)
     hours.write_hour(5)
-    assert run_retrain(client, 5).state == "published"
+    assert retrain_window(client, 5).state == "published"
     assert client.get_model().older_snapshots == ["hour-4", "hour-3"]
 
 
 def test_an_override_of_new_units_leaves_the_old_ones_out(start_cluster, hours):
     client = start_cluster(hours.root, "--workers=1", "--window=4", replica_count=1).client
-    run_retrain(client, 2)
+    retrain_window(client, 2)
     for number in (3, 4):
         hours.write_hour(number, "other units")
-    rejected = run_retrain(client, 3)
+    rejected = retrain_window(client, 3)
     assert "column 'x1' has other units" in rejected.reason
-    assert run_retrain(client, 3).id == rejected.id
+    assert retrain_window(client, 3).id == rejected.id
     client.override_gate(rejected.id)
     assert compute_model_gap(client.get_model(), hours.list_paths("hour-3")) <= 1e-8
-    assert sorted(run_retrain(client, 4).skipped_snapshots) == ["hour-1", "hour-2"]
+    assert sorted(retrain_window(client, 4).skipped_snapshots) == ["hour-1", "hour-2"]
     assert compute_model_gap(client.get_model(), hours.list_paths("hour-3", "hour-4")) <= 1e-8
 
 
 def test_a_revert_to_a_renewal_withdraws_the_baseline_of_an_override(start_cluster, hours):
     client = start_cluster(hours.root, "--workers=1", "--window=3", replica_count=1).client
-    renewal_version = run_retrain(client, 2).version + 1
+    renewal_version = retrain_window(client, 2).version + 1
     wait_until(lambda: client.get_status().replicas[0].latest_version >= renewal_version)
     assert client.get_round(renewal_version).kind == "renewal"
     for number in (3, 4):
         hours.write_hour(number, "lost clicks")
-    client.override_gate(run_retrain(client, 3).id)
+    client.override_gate(retrain_window(client, 3).id)
     client.revert_model(renewal_version)
     assert client.get_model().snapshot == "hour-2"
-    assert "clicks are missing" in run_retrain(client, 4).reason
+    assert "clicks are missing" in retrain_window(client, 4).reason
 
 
 def test_hours_without_a_new_column_are_skipped_unless_it_may_be_missing(start_cluster, hours):
     client = start_cluster(hours.root, "--workers=1", "--window=4", replica_count=1).client
-    run_retrain(client, 2)
+    retrain_window(client, 2)
     for number in (3, 4):
         hours.write_hour(number, feature_count=5)
-        assert "lacks the feature 'x4'" in run_retrain(client, number).skipped_snapshots["hour-2"]
+        assert "lacks the feature 'x4'" in retrain_window(client, number).skipped_snapshots["hour-2"]
     assert compute_model_gap(client.get_model(), hours.list_paths("hour-3", "hour-4")) <= 1e-8
-    assert run_retrain(client, 4, missing="indicator").skipped_snapshots == {}
+    assert retrain_window(client, 4, missing="indicator").skipped_snapshots == {}
     model = client.get_model()
     assert (len(model.older_snapshots), model.feature_names[-1]) == (3, "x4=missing")
     assert model.coefficients[-1] != 0
@@ -165,7 +126,7 @@ def test_many_damaged_hours_do_not_stop_the_next_one(start_cluster, hours):
     for number in range(3, 24):
         hours.write_hour(number, "truncated file" if number < 23 else None)
     cluster = start_cluster(hours.root, "--workers=2", "--window=24", replica_count=1)
-    status = run_retrain(cluster.client, 23)
+    status = retrain_window(cluster.client, 23)
     assert (status.state, len(status.skipped_snapshots)) == ("published", 20)
     assert cluster.client.get_model().older_snapshots == ["hour-2", "hour-1", "hour-0"]
     lines = (cluster.state_directory / "nodes.log").read_text().splitlines()

@@ -147,3 +147,27 @@ def _collect_inputs(state, reference, splits, absent_splits):
                 hessian_sums[site] = hessian.astype(np.float64)
     row_count = sum(item.rows.row_count for _, item in splits)
     return RoundInputs(responses, hessian_sums, absent_splits, absent_weights, row_count)
+
+
+def override_hour(trainer, hours, cause):
+    rejected = trainer.run_retrain(hours)
+    assert cause in "; ".join(rejected.violations)
+    trainer.publish_result(rejected)
+
+
+def compute_log_loss(model, hour):
+    columns = hour.sites["site"]
+    margins = model.compute_margins(columns)
+    return np.mean(np.logaddexp(0, margins) - columns["label"] * margins)
+
+
+def change_column(hour, name, transform):
+    for columns in hour.sites.values():
+        columns[name] = transform(columns.get(name))
+    return hour
+
+
+def judge_hours(trainer, hours, down_sites=()):
+    trainer.down_sites = set(down_sites)
+    result = trainer.run_retrain(hours)
+    return result.violations, list(result.skipped)

@@ -22,7 +22,15 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, Inventory, Task, TaskRole, WorkerProgress, compute_split_key
+from detnewton.scheduler.messages import (
+    Allocation,
+    FingerprintReport,
+    Inventory,
+    Task,
+    TaskRole,
+    WorkerProgress,
+    compute_split_key,
+)
 from tests.support.waiting import wait_until_async
 
 
@@ -147,3 +155,8 @@ class ScriptedLeader:
     async def run_round(self, paths, decays=None):
         self.send_request()
         await self.check_answer(paths, decays)
+
+
+def get_last_shards(leader):
+    reports = leader.get_messages(FingerprintReport)
+    return (reports and reports[-1].snapshots["hour"].shards) or {}

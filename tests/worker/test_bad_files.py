@@ -19,27 +19,12 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
-from tests.data.test_memory_limit import COLUMNS, build_source, scan_sources, write_batches
-from tests.data.test_pipeline import start_pipeline, write_sources
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.pipelines import start_pipeline, write_sources
 from tests.support.shards import build_columns
+from tests.support.split_sources import COLUMNS, build_source, scan_sources, write_batches
 from tests.support.waiting import wait_until
-
-FREQUENT_PAGE = "frequent"
-
-
-def create_profiler(directory, file_count, thread_count=2):
-    """Each file has 100 rows of `FREQUENT_PAGE`, and 900 pages of 200 characters that occur once."""
-
-    def add_pages(index, columns):
-        columns["page"] = [FREQUENT_PAGE if row < 100 else f"{index}/{row}/".ljust(200, "q") for row in range(1000)]
-
-    sources = write_sources(directory, [1000] * file_count, add_pages)
-    profiler = Profiler(
-        "worker", DataSettings(categorical=("page",)), SplitPipeline(10**10, thread_count, lambda: None)
-    )
-    profiler.set_splits(sources, ["page"])
-    return profiler
+from tests.worker.profilers import FREQUENT_PAGE, create_profiler
 
 
 @pytest.mark.parametrize("max_byte_count", [50_000, 400_000], ids=["below one profile", "above one profile"])

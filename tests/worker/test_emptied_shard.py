@@ -8,8 +8,8 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.retrain.messages import WorkerIdentity
-from tests.coordinator.test_authority import write_snapshot
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_snapshot
 
 
 def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_digests=()):

@@ -17,11 +17,11 @@ from detnewton.data.probes import probe_split
 from detnewton.data.span_input import SpanInput
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
-from tests.data.test_memory_limit import COLUMNS, build_source
-from tests.data.test_pipeline import start_pipeline, write_sources
+from tests.support.pipelines import start_pipeline, write_sources
 from tests.support.shards import build_columns
+from tests.support.split_sources import COLUMNS, build_source
 from tests.support.waiting import wait_until
-from tests.worker.test_bad_files import create_profiler
+from tests.worker.profilers import create_profiler
 
 
 @pytest.fixture(autouse=True)

@@ -20,7 +20,7 @@ from detnewton.formats.splits import Split, SplitSize
 from detnewton.scheduler.messages import FingerprintReport
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until_async
-from tests.worker.test_verification import get_last_shards
+from tests.worker.leader import get_last_shards
 
 ROW_GROUP_SIZE, ROW_GROUP_COUNT = 32_768, 4
 FEATURE_COUNT = 20

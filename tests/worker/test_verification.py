@@ -14,6 +14,7 @@ from detnewton.retrain.messages import Rejection, RejectionReason
 from detnewton.scheduler.messages import FingerprintReport
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
+from tests.worker.leader import get_last_shards
 
 
 @pytest.fixture
@@ -23,11 +24,6 @@ def paths(tmp_path):
 
 def list_files(root):
     return list_snapshot_files(DataLocation(str(root)), "hour")
-
-
-def get_last_shards(leader):
-    reports = leader.get_messages(FingerprintReport)
-    return (reports and reports[-1].snapshots["hour"].shards) or {}
 
 
 @pytest.mark.parametrize("task", [None, b""], ids=["load", "profile"])

@@ -1,6 +1,6 @@
 """The estimator of release 0.1.0, in memory, as a baseline for comparisons. Import it from the repository's root:
 
-    from experiments.estimator_0_1 import Shard, run_hours
+    from tests.support.estimator_0_1 import Shard, run_hours
 
     results = run_hours([[Shard(features, labels, "eu"), ...], ...], l2=1e-6)
 
@@ -8,7 +8,7 @@ The leader's step is the frozen code in `detnewton.formats.v1`. Every shard repo
 is off. A worker computes each Hessian anew, where the release updated those of large shards incrementally.
 """
 
-from experiments.estimator_0_1.driver import HourResult, run_hours
-from experiments.estimator_0_1.worker import Shard
+from tests.support.estimator_0_1.driver import HourResult, run_hours
+from tests.support.estimator_0_1.worker import Shard
 
 __all__ = ["HourResult", "Shard", "run_hours"]

@@ -9,7 +9,7 @@ from detnewton.formats.v1.basis import Basis
 from detnewton.formats.v1.checkpoint import Checkpoint, Plan
 from detnewton.formats.v1.planning import choose_round_kind
 from detnewton.formats.v1.settings import Curvature, ShardInfo, TrainingSettings
-from experiments.estimator_0_1.worker import Shard
+from tests.support.estimator_0_1.worker import Shard
 
 MAX_VARIANCE_DISPARITY = 2.0
 MAX_LABEL_VARIANCE_SHARE = 0.1

@@ -11,8 +11,8 @@ from detnewton.formats.v1.messages import Reference, RoundKind
 from detnewton.formats.v1.records import Model, RoundInputs, combine_round
 from detnewton.formats.v1.request import build_request, build_task
 from detnewton.formats.v1.settings import Curvature, TrainingSettings
-from experiments.estimator_0_1.initialization import initialize_checkpoint
-from experiments.estimator_0_1.worker import Shard, Worker
+from tests.support.estimator_0_1.initialization import initialize_checkpoint
+from tests.support.estimator_0_1.worker import Shard, Worker
 
 
 @dataclass(frozen=True)
