@@ -38,11 +38,11 @@ def suspend_process(process):
 
 
 def run_audit(directory):
-    result = run_command("audit", "--state-directory", directory, "--json")
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
+    return json.loads(run_successfully("audit", "--state-directory", directory, "--json"))
 
 
 def run_successfully(*arguments):
+    """Assert that the command succeeds, and return its standard output."""
     result = run_command(*arguments)
     assert result.returncode == 0, result.stderr
+    return result.stdout
