@@ -34,15 +34,14 @@ def exclude_source_constants():
 @pytest.fixture
 def start_cluster(tmp_path):
     """Return a function that runs `cluster up` and returns the ready `RunningCluster`."""
-    from tests.support.cluster import RunningCluster
+    from tests.support.cluster import run_cluster
 
     with contextlib.ExitStack() as stack:
 
         def start_cluster(data_directory, *options, replica_count=3, state_directory=tmp_path / "state"):
-            cluster = RunningCluster(data_directory, state_directory, *options, replica_count=replica_count)
-            stack.callback(cluster.stop)
-            cluster.wait_until_ready()
-            return cluster
+            return stack.enter_context(
+                run_cluster(data_directory, state_directory, *options, replica_count=replica_count)
+            )
 
         yield start_cluster
 

@@ -1,13 +1,13 @@
 """`cluster up --workers`: pools, windows and sites, on real processes."""
 
 import json
-import subprocess
 
 import numpy as np
 import pytest
 
 from tests.cli.partitions import publish_snapshot, write_partition
 from tests.support.commands import run_command
+from tests.support.processes import run_process
 from tests.support.reference import Dataset, compute_gap, compute_model_gap, read_dataset
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
@@ -28,12 +28,9 @@ def test_workers_leave_and_join_while_file_names_change_every_hour(tmp_path, sta
     cluster.kill_node(workers[0]["name"])
     check_hour(1, [8000])
     cluster.restart_node(workers[0]["name"])
-    with subprocess.Popen(workers[0]["command"]) as added:
-        try:
-            wait_until(lambda: len(cluster.client.get_status().workers) == 4)
-            check_hour(2, [6000, 1000, 0, 500, 500])
-        finally:
-            added.terminate()
+    with run_process(workers[0]["command"]):
+        wait_until(lambda: len(cluster.client.get_status().workers) == 4)
+        check_hour(2, [6000, 1000, 0, 500, 500])
     assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
 
 

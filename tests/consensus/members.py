@@ -3,7 +3,7 @@
 import json
 
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX
-from tests.consensus.replica_set import OPENER
+from tests.support.http import OPENER
 from tests.support.waiting import wait_until
 
 

@@ -13,18 +13,16 @@ import urllib.request
 from pathlib import Path
 
 import msgspec
-import psutil
 
-from acceptance.processes import is_running
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
 from detnewton.security.authority import create_credentials
 from detnewton.storage.consensus.etcd.gateway import GatewayError, open_gateway
-from tests.support.commands import suspend_process
+from tests.support.http import OPENER
+from tests.support.processes import NodeProcesses, suspend_process
 from tests.support.waiting import wait_until
 
 PROCESS_SCRIPT = Path(__file__).with_name("replica_process.py")
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class RequestError(Exception):
@@ -48,9 +46,8 @@ class ReplicaSet(contextlib.ExitStack):
         self.timeouts = timeouts
         self.ports = self.enter_context(PortReservations())
         self.replicas = {name: self.create_address(name) for name in self.names}
-        self.processes = {}
+        self.processes = self.enter_context(NodeProcesses())
         create_credentials(directory / "credentials", replicas={name: ["127.0.0.1"] for name in self.names})
-        self.callback(lambda: self.kill_replicas(list(self.processes)))
 
     def create_address(self, name):
         http_port, etcd_port = self.ports.reserve_free_port(), self.ports.reserve_free_port()
@@ -63,23 +60,18 @@ class ReplicaSet(contextlib.ExitStack):
         for name in names:
             arguments = [msgspec.json.encode(self.get_config()), name, self.directory / name]
             command = [sys.executable, PROCESS_SCRIPT, *arguments, self.directory / "credentials"]
-            self.processes[name] = subprocess.Popen(command)
+            self.processes.start_node(name, command)
 
     def kill_replicas(self, names):
         """SIGKILL only the replica processes. Their members must follow."""
-        members = [child for name in names for child in self.get_members(name)]
-        for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes.pop(name).wait()
-        wait_until(lambda: not any(map(is_running, members)))
+        self.processes.kill_nodes(names)
 
     def exempt_from_eviction(self, name):
         """Keep `name` a voter. Under CPU load, a test's set-up can exceed any valid `timeouts.eviction`."""
         (self.directory / f"{name}.exempt").touch()
 
     def get_process(self, name):
-        return psutil.Process(self.processes[name].pid)
+        return self.processes.get_process(name)
 
     def get_members(self, name):
         """Return the replica's etcd process in a list, which is empty if none runs."""

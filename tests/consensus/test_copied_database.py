@@ -31,7 +31,7 @@ from tests.consensus.databases import (
     write_until_snapshot,
 )
 from tests.consensus.replica_set import RequestError
-from tests.support.commands import suspend_process
+from tests.support.processes import suspend_process
 from tests.support.waiting import wait_until
 
 RETAINED_ENTRY_COUNT = 5000

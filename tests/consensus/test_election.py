@@ -6,7 +6,7 @@ import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
 from tests.consensus.replica_set import RequestError
-from tests.support.commands import suspend_process
+from tests.support.processes import suspend_process
 from tests.support.waiting import wait_until
 
 

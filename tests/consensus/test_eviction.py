@@ -10,7 +10,7 @@ from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, pa
 from tests.consensus.members import leave_as_learner, list_voters
 from tests.consensus.replica_set import RequestError
 from tests.consensus.versions import check_version, write_versions
-from tests.support.commands import suspend_process
+from tests.support.processes import suspend_process
 from tests.support.waiting import wait_until
 
 TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)

@@ -14,7 +14,7 @@ from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX
 from detnewton.storage.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError
 from tests.consensus.members import leave_as_learner, list_voters
 from tests.consensus.replica_set import RequestError
-from tests.support.commands import suspend_process
+from tests.support.processes import suspend_process
 from tests.support.waiting import wait_until
 
 

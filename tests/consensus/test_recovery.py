@@ -13,7 +13,7 @@ from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.store import StoreUnavailableError
 from tests.consensus.replica_set import ReplicaSet, RequestError
 from tests.consensus.versions import check_version, write_versions
-from tests.support.commands import suspend_process
+from tests.support.processes import suspend_process
 from tests.support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
 MARKER = "a value that is easy to find on disk"

@@ -1,10 +1,11 @@
 """A worker that is restarted with another site or shard during a retrain serves its new files."""
 
-import subprocess
+import signal
 
 import pytest
 
 from tests.support.commands import run_command
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
@@ -30,19 +31,16 @@ def test_worker_that_returns_with_the_correct_site_is_used(start_cluster, tmp_pa
     cluster = start_cluster(tmp_path / "east", "--sites=east,west", "--standbys=1", roots, replica_count=1)
     client, worker = cluster.client, next(w for w in cluster.read_description()["workers"] if w["site"] == "west")
     cluster.kill_node(worker["name"])
-    with subprocess.Popen([*worker["command"], "--site=east"]) as process:
-        try:
-            wait_until(lambda: is_connected(client, worker["name"], "east", worker["shard"]))
-            retrain_id = client.submit_retrain("hour-1")
-            if is_partial:
-                assert client.wait_for_retrain(retrain_id, timeout_seconds=60).shard_errors
-            else:
-                wait_for_listing(client, retrain_id)
-            cluster.restart_node(worker["name"])
-            wait_until(lambda: client.get_retrain(retrain_id).state == "published")
-            wait_until(lambda: client.get_model().coverage == 1)
-        finally:
-            process.kill()
+    with run_process([*worker["command"], "--site=east"], signal.SIGKILL):
+        wait_until(lambda: is_connected(client, worker["name"], "east", worker["shard"]))
+        retrain_id = client.submit_retrain("hour-1")
+        if is_partial:
+            assert client.wait_for_retrain(retrain_id, timeout_seconds=60).shard_errors
+        else:
+            wait_for_listing(client, retrain_id)
+        cluster.restart_node(worker["name"])
+        wait_until(lambda: client.get_retrain(retrain_id).state == "published")
+        wait_until(lambda: client.get_model().coverage == 1)
     assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 

@@ -4,7 +4,6 @@ import contextlib
 import os
 import random
 import shutil
-import subprocess
 import time
 
 import pytest
@@ -13,6 +12,7 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from tests.support.commands import COMMAND, run_command
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.snapshot_files import write_file, write_manifest, write_snapshot
@@ -108,9 +108,7 @@ class Deployment(contextlib.ExitStack):
         return model
 
     def _start_node(self, role, *arguments):
-        process = self.enter_context(subprocess.Popen([*COMMAND, role, *map(str, (*self._config, *arguments))]))
-        self.callback(process.terminate)
-        return process
+        return self.enter_context(run_process([*COMMAND, role, *self._config, *arguments]))
 
     def _wait_for_workers(self):
         wait_until(

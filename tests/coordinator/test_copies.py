@@ -4,13 +4,14 @@ import contextlib
 import json
 import os
 import shutil
-import subprocess
+import signal
 
 import psutil
 import pytest
 
-from tests.support.commands import run_command, suspend_process
+from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
+from tests.support.processes import run_process, suspend_process
 from tests.support.reference import compute_model_gap
 from tests.support.retrains import run_retrain
 from tests.support.shards import build_columns, write_columns
@@ -105,8 +106,7 @@ def test_stale_copy_is_not_counted_until_the_other_holder_returns(tmp_path, star
 
         def start_holder(disk):
             options = [f"--data-directory={tmp_path / disk}", f"--worker-name={disk}"]
-            process = stack.enter_context(subprocess.Popen([*worker["command"], *options]))
-            stack.callback(process.kill)
+            process = stack.enter_context(run_process([*worker["command"], *options], signal.SIGKILL))
             return psutil.Process(process.pid)
 
         stale_holder = start_holder("stale")

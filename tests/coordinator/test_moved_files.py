@@ -1,12 +1,13 @@
 """A file that moves between two workers' disks during a retrain, without a root or a manifest. On real processes."""
 
-import subprocess
+import signal
 import sys
 from contextlib import ExitStack
 
 import pytest
 
 from tests.support.deployment import run_deployment, run_node
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.snapshot_files import write_snapshot
@@ -31,7 +32,7 @@ def test_file_that_moves_between_two_listings_counts_once(tmp_path, source, targ
     init_options = ["--shard", "early", "--shard", "late", "--max-shard-rows", 10_000]
     with run_deployment(tmp_path, init_options, []) as client, ExitStack() as stack:
         command = [sys.executable, "-c", RARELY_LISTING_WORKER, "worker", *map(str, options["early"])]
-        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        stack.enter_context(run_process(command, signal.SIGKILL))
         wait_until(lambda: client.get_status().workers)
         retrain_id = client.submit_retrain("hour")
         wait_until(lambda: (progress := client.get_retrain(retrain_id).progress) and progress.coverage > 0)

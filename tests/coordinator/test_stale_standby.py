@@ -1,6 +1,6 @@
 """A shard without a root or a manifest, whose standby has other rows than its primary. On real processes."""
 
-import subprocess
+import signal
 import sys
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -11,6 +11,7 @@ from detnewton.formats.settings import TimingSettings
 from tests.coordinator.retrain_checks import assert_optimal, wait_for_delay
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.snapshot_files import write_snapshot
@@ -50,8 +51,7 @@ def run_with_slow_primary(directory, delay_seconds):
     config, script = ("--config", directory / "deployment.toml"), SLOW_WORKER.format(delay_seconds=delay_seconds)
     arguments = "worker", *config, "--name", "part", "--data-directory", directory / "primary"
     with run_deployment(directory, SHARD_OPTIONS, []) as client, run_standby(directory), ExitStack() as stack:
-        primary = stack.enter_context(subprocess.Popen([sys.executable, "-c", script, *map(str, arguments)]))
-        stack.callback(primary.kill)
+        stack.enter_context(run_process([sys.executable, "-c", script, *arguments], signal.SIGKILL))
         wait_until(lambda: len(client.get_status().workers) == 2)
         yield client
 

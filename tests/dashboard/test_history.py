@@ -5,7 +5,7 @@ import pytest
 from playwright.sync_api import expect
 
 from detnewton import Client
-from tests.support.cluster import RunningCluster
+from tests.support.cluster import run_cluster
 from tests.support.commands import run_command
 from tests.support.retrains import run_retrain
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -66,17 +66,13 @@ def test_rejection_revert_override_and_staleness(cluster, page):
 
     cluster.stop()
     options = ["--workers", 2, "--set", "timing.deadline_seconds=0.5", "--set", "schedule.interval_seconds=0.5"]
-    restarted = RunningCluster(cluster.data_directory, cluster.state_directory, *options, replica_count=1)
-    try:
-        restarted.wait_until_ready()
+    with run_cluster(cluster.data_directory, cluster.state_directory, *options, replica_count=1) as restarted:
         restarted.client.revert_model(second.version)
         assert restarted.client.get_status().models[0].is_stale
         assert ", stale" in run_command("status", "--state-directory", cluster.state_directory).stdout
         page.goto(f"{restarted.urls[0]}/#token={restarted.reader_token}")
         expect(age_tile.locator(".badge")).to_have_text("stale")
         expect(problems).to_contain_text(f"of {SNAPSHOTS[1]} is in service, and is stale.")
-    finally:
-        restarted.stop()
 
 
 def test_revert_to_a_promoted_candidate_is_no_promotion(cluster, page):

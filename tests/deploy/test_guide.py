@@ -18,6 +18,7 @@ from detnewton.security.credentials import read_token
 from detnewton.security.tls import create_client_context
 from detnewton.security.tokens import Role
 from tests.support.commands import run_command
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.rolling_deployment import reserve_port_pair
 from tests.support.shards import build_columns, write_columns
@@ -70,11 +71,8 @@ class GuideRunner:
         arguments = shlex.split(re.search(r"ExecStart=(.*)", unit)[1])
         for old, new in replacements.items():
             arguments = [argument.replace(old, str(new)) for argument in arguments]
-        with subprocess.Popen([*arguments, *options]) as process:
-            try:
-                yield
-            finally:
-                process.terminate()
+        with run_process([*arguments, *options]) as process:
+            yield
         assert process.returncode == 0
 
 

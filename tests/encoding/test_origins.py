@@ -12,7 +12,7 @@ from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.encoder import compute_feature
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.origins import assign_origins
-from tests.encoding.training import compute_encoded_gap, publish_snapshot, run_cluster, write_frames
+from tests.encoding.training import compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
 from tests.support.commands import run_command
 
 DAY_SECONDS = 86_400
@@ -56,7 +56,7 @@ def test_window_keeps_its_origins_and_its_warm_start(tmp_path):
     hours = [build_frame(hour, 1.8e9 + 3600 * hour, 1900) for hour in range(3)]
     for hour, frame in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{hour}", [frame])
-    with run_cluster(tmp_path, "--workers", 2) as cluster:
+    with run_single_replica(tmp_path, "--workers", 2) as cluster:
         first, _ = publish_snapshot(cluster, "hour-1", categorical=[], window=2)
         second, status = publish_snapshot(cluster, "hour-2", categorical=[], window=2)
     audit = run_command("audit", "--state-directory", tmp_path / "state")
@@ -73,7 +73,7 @@ def test_column_that_an_older_snapshot_lacks_has_its_origin_there(tmp_path):
     hours = [build_frame(0).drop(columns="age"), build_frame(1, age_shift=1900)]
     for hour, frame in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{hour}", [frame])
-    with run_cluster(tmp_path, "--workers", 2) as cluster:
+    with run_single_replica(tmp_path, "--workers", 2) as cluster:
         model, _ = publish_snapshot(cluster, "hour-1", categorical=[], window=2)
     assert compute_encoded_gap(model, hours, tmp_path) <= 1e-8
     assert model.coefficients[2] == pytest.approx(0.02, abs=0.005)

@@ -8,7 +8,7 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
-from tests.encoding.training import OPTIONS, compute_encoded_gap, publish_snapshot, run_cluster, write_frames
+from tests.encoding.training import OPTIONS, compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
 from tests.support.commands import run_command
 
 
@@ -65,7 +65,7 @@ def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
     hours[0][0].loc[:999, ["site", "label"]] = [(f"rare-{index}", index % 2 > 0) for index in range(1000)]
     for index, frames in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{index}", frames)
-    with run_cluster(tmp_path, "--workers", 2) as cluster:
+    with run_single_replica(tmp_path, "--workers", 2) as cluster:
         first, _ = publish_snapshot(cluster, "hour-0")
         second, status = publish_snapshot(cluster, "hour-1")
         window, _ = publish_snapshot(cluster, "hour-1", window=2)
@@ -85,7 +85,7 @@ def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
 def test_peers_profile_the_splits_of_a_failed_worker(tmp_path, fault):
     frames = [build_frame(index, 30_000, [f"site-{index}"]) for index in range(6)]
     write_frames(tmp_path / "data" / "hour", frames)
-    with run_cluster(tmp_path, "--workers", 3) as cluster:
+    with run_single_replica(tmp_path, "--workers", 3) as cluster:
         name = cluster.read_description()["workers"][0]["name"]
         retrain_id = cluster.client.submit_retrain("hour", **OPTIONS)
         getattr(cluster, fault)(name)
@@ -98,7 +98,7 @@ def test_peers_profile_the_splits_of_a_failed_worker(tmp_path, fault):
 def test_shard_workers_train_without_an_invalid_shard(tmp_path):
     frames = [build_frame(0, 20_000), build_frame(1, 20_000), build_frame(2, 100).assign(age="unknown")]
     write_frames(tmp_path / "data" / "hour", frames)
-    with run_cluster(tmp_path) as cluster:
+    with run_single_replica(tmp_path) as cluster:
         model, status = publish_snapshot(cluster, "hour")
     assert model.missing_shards == ["part-02"]
     assert status.shard_errors["part-02"].endswith("add --categorical site,slot,age")

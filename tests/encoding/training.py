@@ -1,12 +1,11 @@
 """Trains on data frames in a cluster, and compares the model with an independent encoding."""
 
-import contextlib
 import json
 
 import pandas as pd
 from msgspec.structs import replace
 
-from tests.support.cluster import RunningCluster
+from tests.support.cluster import run_cluster
 from tests.support.reference import compute_model_gap
 from tests.support.retrains import publish_retrain
 
@@ -40,14 +39,8 @@ def compute_encoded_gap(model, frames, directory):
     return compute_model_gap(model, [directory / "encoded.parquet"])
 
 
-@contextlib.contextmanager
-def run_cluster(directory, *options):
-    cluster = RunningCluster(directory / "data", directory / "state", *options, replica_count=1)
-    try:
-        cluster.wait_until_ready()
-        yield cluster
-    finally:
-        cluster.stop()
+def run_single_replica(directory, *options):
+    return run_cluster(directory / "data", directory / "state", *options, replica_count=1)
 
 
 def publish_snapshot(cluster, snapshot, **options):

@@ -1,12 +1,12 @@
 """Replicas in one event loop, with real sockets and directories, around one shared store."""
 
-import socket
 from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 import numpy as np
 from aiohttp import web
 
+from detnewton.cluster.ports import PortReservations
 from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind, RoundSummary
@@ -16,6 +16,7 @@ from detnewton.storage.archive.errors import CorruptFileError
 from detnewton.storage.archive.index import VersionIndex
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.store import Put, Store, ValueEquals
+from tests.support.servers import serve_application
 from tests.support.waiting import wait_until_async
 
 FENCE = ValueEquals("leader", b"1")
@@ -117,10 +118,8 @@ class Replica:
         self.on_request = None
         self.history = self.log = None
         self._stack = AsyncExitStack()
-        self._port_reservation = socket.socket()
-        self._port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._port_reservation.bind(("127.0.0.1", 0))
-        self.port = self._port_reservation.getsockname()[1]
+        self._ports = PortReservations()
+        self.port = self._ports.reserve_free_port()
         self.url = f"http://127.0.0.1:{self.port}"
 
     async def serve_routes(self):
@@ -134,10 +133,7 @@ class Replica:
         self.history = History(self.data_directory, self.peer_urls, session, self.config)
         application = web.Application(middlewares=[intercept_request])
         application.add_routes(self.history.get_routes())
-        runner = web.AppRunner(application, shutdown_timeout=0.05, access_log=None)
-        await runner.setup()
-        self._stack.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, "127.0.0.1", self.port).start()
+        await serve_application(self._stack, application, self.port, shutdown_timeout=0.05, access_log=None)
 
     async def open_log(self):
         self.log = await self._stack.enter_async_context(self.history.open_log(self.store))
@@ -152,7 +148,7 @@ class Replica:
 
     async def close(self):
         await self.stop()
-        self._port_reservation.close()
+        self._ports.close()
 
     async def append_commit(self, **options):
         commit = build_commit(await self.log.get_next_version(), **options)

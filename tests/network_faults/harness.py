@@ -30,6 +30,7 @@ from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
+from tests.support.servers import serve_application
 from tests.support.waiting import wait_until_async
 
 
@@ -186,11 +187,8 @@ class Network(contextlib.AsyncExitStack):
             )
 
         application.router.add_get("/healthz", report_health)
-        runner = web.AppRunner(application)
-        await runner.setup()
-        self.push_async_callback(runner.cleanup)
         context = create_server_context(self.replica_credentials.tls, "127.0.0.1")
-        await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=context).start()
+        runner = await serve_application(self, application, ssl_context=context)
         replica.url, replica.stop = f"https://127.0.0.1:{runner.addresses[0][1]}", runner.cleanup
         return replica
 

@@ -1,6 +1,5 @@
 """`GET /v1/status` and `detnewton status` on real processes."""
 
-import subprocess
 import time
 from contextlib import ExitStack
 
@@ -13,6 +12,7 @@ from detnewton.nodes.coordinator.expected_workers import SAVE_INTERVAL_SECONDS
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment, run_node
 from tests.support.object_store import BUCKET, HOST, StoreProxy, create_client, format_uri
+from tests.support.processes import run_process
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
@@ -55,13 +55,10 @@ def test_workers_stay_expected_across_leaders_until_replaced_or_forgotten(tmp_pa
     replace_leader()
     assert count_workers(client) == {"east": (1, 2)}
 
-    with subprocess.Popen(cluster.get_node("worker-0")["command"]) as replacement:  # It has another name.
-        try:
-            wait_until(lambda: len(client.get_status().workers) == 2)
-            assert count_workers(client) == {"east": (2, 2)}
-            assert client.get_status().problems == []
-        finally:
-            replacement.terminate()
+    with run_process(cluster.get_node("worker-0")["command"]):  # It has another name.
+        wait_until(lambda: len(client.get_status().workers) == 2)
+        assert count_workers(client) == {"east": (2, 2)}
+        assert client.get_status().problems == []
 
 
 def test_stopped_pool_worker_is_unresponsive_after_a_retrain_without_it(tmp_path, start_cluster):

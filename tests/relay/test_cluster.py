@@ -1,12 +1,12 @@
 """Relay and reply faults on a cluster of real processes, with TLS."""
 
 import json
-import subprocess
 
 import pytest
 
 from tests.network_faults.faulty_worker import wrap_command
 from tests.support.commands import run_command
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
@@ -26,15 +26,12 @@ def test_relay_failure_in_a_pooled_retrain_loses_no_shard(start_cluster, tmp_pat
     command, record_path = cluster.get_node("shard-1")["command"], tmp_path / "replies.jsonl"
     cluster.kill_node("shard-1")
     faults = {"delay_probability": 1, "duplicate_probability": 1, "delay_seconds": 0.5, "record_path": record_path}
-    with subprocess.Popen(wrap_command(command, **faults)) as slow_worker:
-        try:
-            wait_until(lambda: count_accepted_connections(cluster.get_process("relay-1")) == 2)
-            retrain_id = cluster.client.submit_retrain("hour-0", l2=1e-3, curvature="pooled", minimum_coverage=1.0)
-            wait_until(record_path.exists)
-            getattr(cluster, fault)("relay-1")
-            status = cluster.client.wait_for_retrain(retrain_id)
-        finally:
-            slow_worker.terminate()
+    with run_process(wrap_command(command, **faults)) as slow_worker:
+        wait_until(lambda: count_accepted_connections(cluster.get_process("relay-1")) == 2)
+        retrain_id = cluster.client.submit_retrain("hour-0", l2=1e-3, curvature="pooled", minimum_coverage=1.0)
+        wait_until(record_path.exists)
+        getattr(cluster, fault)("relay-1")
+        status = cluster.client.wait_for_retrain(retrain_id)
 
     assert slow_worker.returncode == 0
     assert compute_model_gap(cluster.client.get_model(status.version), paths) <= 1e-8

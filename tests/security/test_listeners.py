@@ -5,13 +5,13 @@ import gzip
 import http.client
 import socket
 import ssl
-import subprocess
 from types import SimpleNamespace
 
 import pytest
 
 from detnewton.cluster.ports import HOST, PortReservations
 from tests.support.commands import COMMAND, run_command
+from tests.support.processes import run_process
 from tests.support.waiting import wait_until
 
 
@@ -37,7 +37,7 @@ def deployment(tmp_path_factory):
 
         for command, name in ("coordinator", "replica-0"), ("relay", "relay-0"):
             arguments = [*COMMAND, command, "--config", directory / "deployment.toml", "--name", name]
-            stack.callback(stack.enter_context(subprocess.Popen(arguments, stderr=log)).terminate)
+            stack.enter_context(run_process(arguments, stderr=log))
             wait_until(lambda name=name: is_listening(name))
         token = (directory / "credentials/operator.token").read_text().strip()
         yield SimpleNamespace(open_connection=open_connection, log_path=log_path, token=token)

@@ -8,7 +8,8 @@ import psutil
 
 from acceptance.processes import is_running
 from detnewton import Client
-from tests.support.commands import COMMAND, suspend_process
+from tests.support.commands import COMMAND
+from tests.support.processes import NodeProcesses, kill_processes, suspend_process
 from tests.support.waiting import wait_until
 
 
@@ -18,7 +19,7 @@ class RunningCluster:
     def __init__(self, data_directory, state_directory, *options, replica_count=3):
         self.data_directory = data_directory
         self.state_directory = state_directory
-        self._restarted = {}
+        self._restarted = NodeProcesses()
         arguments = [data_directory, "--replicas", replica_count, "--state-directory", state_directory, *options]
         self.process = subprocess.Popen([*COMMAND, "cluster", "up", *map(str, arguments)])
 
@@ -53,12 +54,10 @@ class RunningCluster:
 
     def kill_node(self, name):
         """Send SIGKILL to the node, and wait until it and its etcd member have exited."""
-        process = self.get_process(name)
-        processes = [process, *process.children(recursive=True)]
-        process.kill()
-        wait_until(lambda: not any(map(is_running, processes)))
         if name in self._restarted:
-            self._restarted.pop(name).wait()
+            self._restarted.kill_nodes([name])
+        else:
+            kill_processes([self.get_process(name)])
 
     def pause_node(self, name):
         suspend_process(self.get_process(name))
@@ -71,16 +70,24 @@ class RunningCluster:
         command = [*self.get_node(name)["command"], *options]
         if entry_point:
             command[: command.index("detnewton") + 1] = entry_point
-        self._restarted[name] = subprocess.Popen(command)
+        self._restarted.start_node(name, command)
 
     def stop(self):
         """Stop the cluster with SIGTERM, and check that it leaves no process. Calling this twice is harmless."""
-        for name, process in list(self._restarted.items()):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self.kill_node(name)
-            process.wait()
+        self._restarted.kill_nodes(list(self._restarted))
         if self.process.poll() is None:
             descendants = psutil.Process(self.process.pid).children(recursive=True)
             self.process.terminate()
             self.process.wait(timeout=60)
             assert not list(filter(is_running, descendants))
+
+
+@contextlib.contextmanager
+def run_cluster(data_directory, state_directory, *options, replica_count=3):
+    """Yield the ready `RunningCluster`."""
+    cluster = RunningCluster(data_directory, state_directory, *options, replica_count=replica_count)
+    try:
+        cluster.wait_until_ready()
+        yield cluster
+    finally:
+        cluster.stop()

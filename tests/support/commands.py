@@ -5,10 +5,6 @@ import os
 import subprocess
 import sys
 
-import psutil
-
-from tests.support.waiting import wait_until
-
 COMMAND = [sys.executable, "-m", "detnewton"]
 
 
@@ -19,22 +15,6 @@ def run_command(*arguments, env=None, cwd=None):
     )
     assert "Traceback" not in result.stderr, result.stderr
     return result
-
-
-def suspend_process(process):
-    """Send SIGSTOP to a `psutil.Process`, and wait until all its threads have stopped.
-
-    The kernel wakes one thread to handle the signal. The others keep running until that thread is scheduled.
-    """
-
-    def is_stopped(thread):
-        try:
-            return psutil.Process(thread.id).status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-        except psutil.NoSuchProcess:
-            return True
-
-    process.suspend()
-    wait_until(lambda: all(map(is_stopped, process.threads())))
 
 
 def run_audit(directory):

@@ -2,20 +2,17 @@
 
 import contextlib
 import signal
-import subprocess
 
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.commands import COMMAND, run_command
+from tests.support.commands import COMMAND, run_successfully
+from tests.support.processes import run_process
 
 
 @contextlib.contextmanager
 def run_node(*arguments, stop_signal=signal.SIGTERM):
-    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
-        try:
-            yield
-        finally:
-            process.send_signal(stop_signal)
+    with run_process([*COMMAND, *arguments], stop_signal) as process:
+        yield
     assert process.returncode == 0, f"{process.args} exited with status {process.returncode}"
 
 
@@ -25,8 +22,7 @@ def run_deployment(directory, init_options, worker_options):
     config = ["--config", directory / "deployment.toml"]
     with contextlib.ExitStack() as stack:
         address = f"{HOST}:{stack.enter_context(PortReservations()).reserve_free_port()}"
-        result = run_command("init", directory, "--replica", address, *init_options)
-        assert result.returncode == 0, result.stderr
+        run_successfully("init", directory, "--replica", address, *init_options)
         stack.enter_context(run_node("coordinator", *config, "--name", "replica-0"))
         for options in worker_options:
             stack.enter_context(run_node("worker", *config, *options))

@@ -2,14 +2,14 @@
 
 import contextlib
 import shutil
-import subprocess
 import urllib.request
 
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.errors import DetnewtonError
 from detnewton.security.tls import create_client_context
-from tests.support.commands import COMMAND, run_command
+from tests.support.commands import COMMAND, run_successfully
+from tests.support.processes import NodeProcesses
 from tests.support.waiting import wait_until
 
 REPLICAS = ["replica-0", "replica-1", "replica-2"]
@@ -25,7 +25,7 @@ def reserve_port_pair(ports):
 
 class RollingDeployment:
     def __init__(self, directory, ports, relay_count, worker_count):
-        self.directory, self.processes = directory, {}
+        self.directory, self.processes = directory, NodeProcesses()
         self.credential_directory = directory / "operator" / "credentials"
         self.workers = [f"worker-{index}" for index in range(worker_count)]
         self.names = [*REPLICAS, *(f"relay-{index}" for index in range(relay_count)), *self.workers]
@@ -34,12 +34,10 @@ class RollingDeployment:
         options = [f"--replica={address}" for address in addresses]
         options += [f"--relay=default={HOST}:{ports.reserve_free_port()}" for _ in range(relay_count)]
         options += ["--data", directory / "data", "--state-root", directory / "state"]
-        result = run_command("init", directory / "operator", *options)
-        assert result.returncode == 0, result.stderr
+        run_successfully("init", directory / "operator", *options)
 
     def rotate_credentials(self, phase):
-        result = run_command("credential", "rotate", phase, "--config", self.directory / "operator/deployment.toml")
-        assert result.returncode == 0, result.stderr
+        run_successfully("credential", "rotate", phase, "--config", self.directory / "operator/deployment.toml")
 
     def create_client(self, token_name, **options):
         token = (self.credential_directory / f"{token_name}.token").read_text().strip()
@@ -52,9 +50,7 @@ class RollingDeployment:
         if name in self.workers:
             arguments = ["worker", "--name", "pool-default", "--threads", "1"]
         with (self.directory / "nodes.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen(
-                [*command, *arguments, "--config", machine / "deployment.toml"], stderr=log
-            )
+            self.processes.start_node(name, [*command, *arguments, "--config", machine / "deployment.toml"], stderr=log)
 
     def is_replica_ready(self, name):
         context = create_client_context(self.directory / name / "credentials/ca.crt")
@@ -85,13 +81,9 @@ def run_rolling_deployment(directory, relay_count=0, worker_count=1):
     """The snapshots are in `directory`/data."""
     with PortReservations() as ports:
         deployment = RollingDeployment(directory, ports, relay_count, worker_count)
-        try:
+        with deployment.processes:
             for name in deployment.names:
                 deployment.start_node(name)
             for name in deployment.names:
                 deployment.wait_for_node(name, deployment.create_client("reader"))
             yield deployment
-        finally:
-            for process in deployment.processes.values():
-                process.kill()
-                process.wait()

@@ -15,6 +15,7 @@ from detnewton.security.credentials import load_relay_credentials, read_token
 from detnewton.security.tls import create_server_context
 from detnewton.security.tokens import Role
 from tests.network_faults.harness import build_assignment, build_contribution, build_request
+from tests.support.servers import serve_application
 from tests.support.waiting import wait_until_async
 
 TAG = build_request().tag
@@ -169,11 +170,8 @@ async def test_worker_of_an_earlier_protocol_version_is_told_the_cause(network, 
 
 
 async def test_worker_names_the_cause_if_the_hub_lacks_its_protocol_version(network, caplog):
-    runner = web.AppRunner(web.Application())
-    await runner.setup()
-    network.push_async_callback(runner.cleanup)
     context = create_server_context(network.replica_credentials.tls, "127.0.0.1")
-    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=context).start()
+    runner = await serve_application(network, web.Application(), ssl_context=context)
 
     network.start_scripted_worker("w", [f"https://127.0.0.1:{runner.addresses[0][1]}"])
 

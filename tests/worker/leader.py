@@ -79,8 +79,9 @@ class ScriptedLeader:
         self.tasks, self.request = [], None
         self.worker.handle_assignment(self.assignment, self.assignment.slot)
         inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
-        holdings = [self._holdings[item] if isinstance(item, str) else item for item in inventory.holdings]
-        self._holdings |= {holding.digest: holding for holding in holdings}
+        previous = self._holdings.get(self.assignment.slot, {})  # The leader keeps only a slot's last inventory.
+        holdings = [previous[item] if isinstance(item, str) else item for item in inventory.holdings]
+        self._holdings[self.assignment.slot] = {holding.digest: holding for holding in holdings}
         self.inventory = replace(inventory, holdings=holdings)
         self.feature_names = sorted(self.inventory.feature_names or ())
         return self.inventory
