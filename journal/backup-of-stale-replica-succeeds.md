@@ -17,7 +17,7 @@ Nothing is asked if the directory holds every replica. `--skip-damaged` turns th
 **Rejected.** A heartbeat file shows a cut-off replica, but not whether the others continued after a stopped one. Refusing every stopped replica
 breaks the documented rebuild.
 
-**Test.** `tests/history/test_stale_sources.py` and `tests/history/test_next_hour.py`, both on processes. The latter takes seeded backups under
+**Test.** `tests/history/test_stale_sources.py` and `tests/history/test_restore_continuity.py`, both on processes. The latter takes seeded backups under
 load, faults and expiry, and compares each restored cluster's next retrain, verdict and schedule with the original's.
 
 **Cost.** One more file, and `schedule_revision` in the health response. The wait is up to 5 s if no machine accepts a connection, and 15 s if one

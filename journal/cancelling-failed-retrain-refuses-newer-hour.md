@@ -7,6 +7,6 @@ The request had read its `revision` before the cancellation, and got a 409 altho
 
 **Fix.** It is stored in the retrain's record, and fences the same requests as that of an unfinished retrain does.
 
-**Test.** `test_cancellation_of_a_failed_retrain_does_not_refuse_another_snapshot` in `tests/coordinator/test_confirming_writes.py`.
+**Test.** `test_cancellation_of_a_failed_retrain_does_not_refuse_another_snapshot` in `tests/coordinator/test_idempotent_writes.py`.
 
 **Cost.** The record gains `late_cancellation_revision`, with a default. Once it has expired, the revision holds for the whole model.

@@ -33,22 +33,22 @@ that were added in between.
 | `test_export_spellings.py` | Weaker: it accepts NaN for nearly every spelling, and replaced an expected failure that still fails. The manual permits NaN for unlisted spellings only | That expected failure is back. The manual's listed spellings must be scored. One is not: skops gives NaN for `Decimal("0.1")` if the column also has text categories, a new expected failure |
 | The same, 50 long categories | Weaker: 600 short ones replaced them | The long ones are back |
 | `test_csv.py`, 12 cases that now expect a refusal | Removed behaviour: pandas and Spark write these bytes for different cells. The error names a remedy, but no option settles it. No case was left with escapes both inside and outside quotes | `test_csv_escapes.py` has all 12, with one more cell that rules out Spark |
-| `test_stale_standby.py` | Weaker: the primary's listing took 30 s, where it had hung throughout 100 s | That case is back. After `straggler_timeout_seconds` the primary counts as down, which is an expected failure |
+| `test_standby_verification.py` | Weaker: the primary's listing took 30 s, where it had hung throughout 100 s | That case is back. After `straggler_timeout_seconds` the primary counts as down, which is an expected failure |
 | `test_bad_files.py`, files that hang midway | The new fault is more realistic, and the assertion stricter. But the files changed from Parquet to Arrow, and the fix omits Parquet | CSV passes too. Parquet is an expected failure. Its reservation is real for profiles and large pages, and otherwise only the test's |
 | `test_long_texts_stay_within_the_memory_limit` | Weaker: it was deleted with its mark, and no new test measured the peak | It is back |
 | `test_sparse_columns.py`, `test_provisional_units.py` | Weaker: each lost a workload when it gained another | Those are back |
-| `test_next_hour.py` | It compares a window now, but no longer compared the model's snapshot | It compares both |
+| `test_restore_continuity.py` | It compares a window now, but no longer compared the model's snapshot | It compares both |
 | `test_shard_whose_files_are_all_replaced_is_planned_again` | Removed behaviour, with no replacement: a deletion after an addition was missing data. The manual says that the new listing applies | It asserts that |
 | `test_files_deleted_during_a_retrain_stay_in_its_table`, and the file that a complete listing lacks | Removed behaviour: a standby supplied a file whose rows may have moved. The file still counts as missing, and the old assertion remains for exact sizes | |
 | The 409s in `test_repeated_requests.py` and `test_changed_inputs.py` | Removed behaviour, with an upgrade step. As strict: they match the earlier id, the lost snapshot and the option, and the reverted model must still be in service | |
 | `test_repeated_submission_changes_nothing` | Removed behaviour: a request with the current `revision` now counts as a change. Copies must still write nothing, and otherwise only `confirmation_revision` may differ in the record | |
 | `test_identifier_columns.py`, the refusal of recurring ids (since removed) | The assertion is unchanged, and became a strict expected failure when its fix was [undone](long-tail-category-is-refused.md) | |
 | Restores in `test_backup_sources.py` | Stricter: a skipped number names no model, one more version's records are retained, and restores of damaged and intact copies must start together | |
-| `test_copied_database.py`, a disk that ends before the copy | Removed behaviour, [with a sound argument](copied-database-blocks-restart.md) if the copy's index is that of its arrival. The start rule reads the copy's latest snapshot instead, which advances after 5,000 more entries. The test overrides that index. Not reproduced on real members | |
+| `test_database_transfer.py`, a disk that ends before the copy | Removed behaviour, [with a sound argument](copied-database-blocks-restart.md) if the copy's index is that of its arrival. The start rule reads the copy's latest snapshot instead, which advances after 5,000 more entries. The test overrides that index. Not reproduced on real members | |
 | `test_sampling_rates.py`, a deleted case | Removed behaviour: a gap in another model's rates now skips a snapshot, which is the safe side | |
 | `test_predictions.py`, empty rows at the end | Removed behaviour, with a replacement as strict | |
 | `test_listing.py`, integer ranges | A removed function. `test_partitioning.py` tests the leader's check | |
-| `test_half_written_first_snapshot_is_incomplete`, the cut CSV part | Each expected failure keeps the input that still fails. The fixed inputs are in `test_listing_evidence.py` and `test_hadoop_checksums.py` | |
+| `test_half_written_first_snapshot_is_incomplete`, the cut CSV part | Each expected failure keeps the input that still fails. The fixed inputs are in `test_listing_completeness.py` and `test_hadoop_checksums.py` | |
 | `test_incomparable_entry_of_format_version_3_refuses_a_request_unless_its_name_is_reused` | Weaker: after a revert, a silent acceptance passed too. The case without a revert became an expected failure | The refusal is required again |
 | `test_schedule_progress.py`, renamed snapshots | Its fix was undone. The original input is a strict expected failure again | |
 | `test_full_disks.py`, `test_own_rates_outrank_those_of_another_model` | Removed behaviour, with a replacement as strict: the commit is delayed and later succeeds, and another model's stated rate skips a snapshot | |
@@ -66,9 +66,9 @@ A third such model read `git diff --diff-filter=MD 7c1563f 85a44dc -- tests`, an
 | The same, a wrong offset after an upgrade | Weaker: the last hour had the first one's shift, and now has the opposite one | Both former cases are expected failures in that file |
 | The same, drift and constant offsets | As strict: without the added hour, the check would not run | |
 | The same, a shifted first hour | Stricter: its expected failure passes | |
-| Page sizes in `test_long_texts.py` and `test_unmeasured_memory.py` | Removed behaviour: the manual admits pages of that size now. But nothing showed that they fit | `test_admitted_pages.py` measures Arrow's peak for the former sizes |
+| Page sizes in `test_long_texts.py` and `test_memory_estimation.py` | Removed behaviour: the manual admits pages of that size now. But nothing showed that they fit | `test_admitted_pages.py` measures Arrow's peak for the former sizes |
 | The fault harness's upgrade path | A repair: with the former protocol version, it recognized no worker's connection | |
-| `test_emptied_shard.py`, `test_cache.py` and the rest | The same assertions or stricter ones, and new cases | |
+| `test_shard_listing.py`, `test_cache.py` and the rest | The same assertions or stricter ones, and new cases | |
 
 It also ran the tests of consensus, of the scheduler's copies and readers, and of the worker's inventory that were added after 1497da8. Each ran
 on the source before its fix, or with one rule removed. All failed that way, with these exceptions.
@@ -112,7 +112,7 @@ A further such model read `git diff --diff-filter=MD 582851d 59220c0 -- tests ac
 
 | Change | Verdict | Repair |
 |---|---|---|
-| `test_unmeasured_memory.py`, remote batches and pages | Weaker: measuring all of them [was undone](unmeasured-batches-exceed-memory-limit.md). Most remote cases became expected failures, but two were dropped | Both are expected failures |
+| `test_memory_estimation.py`, remote batches and pages | Weaker: measuring all of them [was undone](unmeasured-batches-exceed-memory-limit.md). Most remote cases became expected failures, but two were dropped | Both are expected failures |
 | The same, 1,000 small remote batches | Weaker: it was deleted, and its successor allows 60 requests instead of 20, and compares no reservation | It is back. Its request limit holds. The reservation is an expected failure for a small file, and for a compressed stream |
 | `test_substitute.py`, a corrupt Hessian | Weaker: its last request no longer omitted a worthless column, which is now rejected. That is [a fix's cost](gate-publishes-exclusion-after-lost-hessian.md), which the README lacked | The former input is an expected failure, and a known issue |
 | `test_batches_must_fit_beside_the_matrices` | Removed behaviour: the upper estimate of the matrices refused batches that fit. But the check of the reservation went too | That check is back |
@@ -120,7 +120,7 @@ A further such model read `git diff --diff-filter=MD 582851d 59220c0 -- tests ac
 | `test_corrupt_buffer_length_names_the_file` | Removed behaviour: [the temporary error made `train` wait](corrupt-arrow-buffer-length-hangs-train.md). A new test keeps that error for a small allocation | |
 | The rest | New cases, new signatures, or a simulated worker that answers the new request for a listing | |
 
-In `test_moved_files.py` and `test_absent_column.py`, one passing case each became an expected failure when its fix was undone. A further such model found both changes sound.
+In `test_file_ownership.py` and `test_absent_column.py`, one passing case each became an expected failure when its fix was undone. A further such model found both changes sound.
 
 ## Two outside scripts
 

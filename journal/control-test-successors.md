@@ -61,9 +61,9 @@ Names omit `test_`. A test that is not listed has kept its name, in `tests/contr
 | `plain_repetition_after_a_cancellation_is_refused_at_once` (xfail) | control/test_cancellations.py: `repetition_outlasts_a_cancellation_only_if_it_was_sent_after_it` |  |
 | `second_cancellation_of_an_id_ends_its_waiting_resubmission`<br>`second_cancellation_ends_a_resubmission_with_a_first_manifest` (xfail) | control/test_cancellations.py: `second_cancellation_ends_a_resubmission_unless_it_was_sent_before_it` |  |
 | `schedule_repeats_a_cancelled_retrain_with_a_shorter_window_only_if_files_differ` | control/test_cancellations.py: `schedule_does_not_repeat_a_cancelled_retrain_with_any_files` | 4 |
-| `repeated_request_outranks_an_earlier_cancellation_under_any_id` | coordinator/test_confirming_writes.py: `repeated_request_outranks_an_earlier_cancellation_before_and_after_its_listing` |  |
+| `repeated_request_outranks_an_earlier_cancellation_under_any_id` | coordinator/test_idempotent_writes.py: `repeated_request_outranks_an_earlier_cancellation_before_and_after_its_listing` |  |
 | `cancellation_and_resubmission_survive_the_change_of_id` | coordinator/test_write_conditions.py: `cancellation_and_resubmission_survive_the_completion_of_the_snapshot` | 1 |
-| `override_of_an_alias_does_not_publish_a_later_retrain` | coordinator/test_confirming_writes.py: `delayed_override_does_not_publish_a_later_attempt` |  |
+| `override_of_an_alias_does_not_publish_a_later_retrain` | coordinator/test_idempotent_writes.py: `delayed_override_does_not_publish_a_later_attempt` |  |
 | `revert_ends_a_requested_follow_up`<br>`request_for_corrected_files_outlasts_a_revert`<br>`request_for_a_corrected_window_outlasts_a_revert` (xfail)<br>`revert_ends_a_running_repetition_unless_that_is_a_correction`<br>`revert_ends_the_follow_up_and_its_repetition_starts_none` | control/test_watermark.py: `decision_ends_a_follow_up_or_a_correction_and_names_the_remedy` | 2 |
 | `new_files_need_no_revision_after_a_revert` (xfail) | control/test_watermark.py: `new_files_of_a_published_name_need_a_newer_logical_time_or_allow_older` | 2 |
 | `second_revert_ends_the_follow_up_of_the_model_in_service` | control/test_watermark.py: `chosen_partial_model_gets_a_follow_up_by_allow_older_until_the_next_revert` | 2 |

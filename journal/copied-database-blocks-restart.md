@@ -14,7 +14,7 @@ caused all four.
 copy's index, and the intact disk looked old. With timeouts of 0.05 s, a second tester lost a confirmed write that way. The copy now stops after 300 comparisons,
 which `test_unconfirmed_copy_stops_long_before_its_next_snapshot` shows.
 
-**Test.** In `tests/consensus/test_copied_database.py`: `test_lagging_member_accepts_a_copy_while_the_third_disk_is_full`,
+**Test.** In `tests/consensus/test_database_transfer.py`: `test_lagging_member_accepts_a_copy_while_the_third_disk_is_full`,
 `test_unconfirmed_copy_is_accepted_only_if_no_second_original_remains`, `test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead` and
 `test_file_system_without_hard_links_is_named`.
 

@@ -11,6 +11,6 @@ requested again.
 still changes nothing, and neither does a write without a revision, which may be such a copy. This holds for submissions, reverts,
 overrides, promotions, cancellations and preloading.
 
-**Test.** `tests/coordinator/test_confirming_writes.py`.
+**Test.** `tests/coordinator/test_idempotent_writes.py`.
 
 **Cost.** One field in a record and in a model's state. A concurrent write that would undo the confirmed one gets a 409.

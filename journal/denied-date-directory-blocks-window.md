@@ -7,6 +7,6 @@ A model that wrote none of the code found it, testing object stores. With a 403 
 **Fix.** A date's directory that is absent or denies access is skipped, and named in `skipped_snapshots`. With `half_life` the window ends
 there, because the ages of the snapshots behind it are unknown.
 
-**Tests.** `tests/coordinator/test_unlisted_directories.py`.
+**Tests.** `tests/coordinator/test_date_directories.py`.
 
 **Cost.** None.

@@ -29,7 +29,7 @@ Every table that converged before still does. Of those that converged without a 
 45 tables were also scored in 3,000 random summation trees. 10 of the earlier final models exceeded 1e-8 in one, and were rightly refused.
 All 45 now converge, and none exceeds its `gap_bound`.
 
-**Tests.** `tests/optimizer/test_overestimated_scoring_error.py` and `test_large_terms_take_few_scoring_rounds`.
+**Tests.** `tests/optimizer/test_coefficient_shifts.py` and `test_large_terms_take_few_scoring_rounds`.
 
 **Cost.** A scoring query gains the optional `shift_query`, and its answer one number for each feature. A first result that is too large now
 nearly always causes a restart, which takes 2 or 3 rounds. The 600 tables took 5,579 rounds instead of 5,528.

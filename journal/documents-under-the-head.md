@@ -44,7 +44,7 @@ Each gives every replica the etcd data of the time when the retrain was queued, 
 | `test_failed_retrain_that_was_then_cancelled_does_not_run_again` | The same name. Its files are repaired before the recovery |
 | `test_unlisted_id_resolves_to_the_rejection_of_a_deleted_snapshot` | `test_rejected_retrain_does_not_wait_for_its_deleted_snapshot` |
 
-`tests/history/test_interrupted_cancellation.py` covers the commits that the fault suite's breakpoints ignore. It stops the leader
+`tests/history/test_cancellation_durability.py` covers the commits that the fault suite's breakpoints ignore. It stops the leader
 when a cancellation's blobs are stored, when its transaction is applied, and after its confirmation. It then either kills the leader and
 empties its disk, or resumes it after an election. The cancellation is absent after the first stage, and complete after the other two.
 A planted defect that omits the model's document from the commit fails the test.

@@ -13,7 +13,7 @@ My first fix of the second row covered only deleted files. The moved ones then l
 My first fix of the first row applied to every snapshot. A further tester showed that retention, which deletes an older hour's files before its marker,
 then withdrew loaded rows and stalled a window. It now applies only to the newest snapshot, and only if the leader cannot list it.
 
-**Test.** `tests/worker/test_emptied_shard.py`, and in `tests/coordinator/test_shard_files.py` `test_shard_that_loses_all_files_is_not_read_from_a_copy`
+**Test.** `tests/worker/test_shard_listing.py`, and in `tests/coordinator/test_shard_files.py` `test_shard_that_loses_all_files_is_not_read_from_a_copy`
 and the tests after it.
 
 **Cost.** A retrain whose shard was drained waits for that shard, as a new one would. With a manifest that omits a shard, a lost file fails the retrain

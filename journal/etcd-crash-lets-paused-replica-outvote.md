@@ -37,7 +37,7 @@ with one that nothing can confirm.
   and is joined again before the start.
 - Linking after the comparison would adopt a second copy that arrived during it. The link is made first, and renamed afterwards.
 
-**Test.** `tests/consensus/test_copied_database.py`, with real members.
+**Test.** `tests/consensus/test_database_transfer.py`, with real members.
 
 **Cost.** One request to each replica for every comparison, and two `stat` calls for every request to etcd; not measured. The member's
 directory has the new link `own.db`. If one replica is dead, a second one's etcd restarts, and the third is behind its log, the two now

@@ -9,6 +9,6 @@
 **Fix.** Both readings have the same rows and fields, so the file is parsed. A column that is read is refused if it has two backslashes
 outside quotes, and the error names the column and the line.
 
-**Tests.** `tests/cli/test_ambiguous_escapes.py`, and `test_escapes_outside_quotes_are_removed_in_every_row` in `tests/data/test_csv.py`.
+**Tests.** `tests/cli/test_csv_ambiguity.py`, and `test_escapes_outside_quotes_are_removed_in_every_row` in `tests/data/test_csv.py`.
 
 **Cost.** `train` does not divide a single such file among its workers, because the parts would hold every column. One worker reads it.

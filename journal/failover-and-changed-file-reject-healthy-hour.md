@@ -7,6 +7,6 @@ after round 1, and a file's change time changed meanwhile. The healthy hour was 
 
 **Fix.** It receives both.
 
-**Test.** `tests/retrain/test_resumed_reference.py`.
+**Test.** `tests/retrain/test_resumption.py`.
 
 **Cost.** None measured. The version log had already read that blob.

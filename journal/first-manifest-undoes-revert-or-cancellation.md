@@ -9,7 +9,7 @@ A request without `revision` also restarted a cancelled one, and a follow-up int
 
 **Fix.** A record also stores the digest that its files have without a manifest. An earlier retrain with that digest has the same files.
 
-**Tests.** The last two in `tests/coordinator/test_added_manifests.py`.
+**Tests.** The last two in `tests/coordinator/test_manifest_changes.py`.
 
 **Rejected.** `snapshot_key` ignores every manifest, including one whose `revision` announces a correction.
 

@@ -16,4 +16,4 @@ The same holds for a site that is down in the first hour and [returns with such 
 itself, which predicts that site well or badly according to rows that no worker has read. Only `minimum_coverage = 1` avoids it, by publishing no partial model.
 
 **Test.** `test_complete_hours_are_accepted_if_the_first_lacked_the_only_file_of_a_site_in_another_currency` in
-`tests/verdicts/test_partial_first_hour.py` is expected to fail.
+`tests/verdicts/test_initial_units.py` is expected to fail.

@@ -10,5 +10,5 @@ shrinks the chunks, and allows one thread. With two numeric columns, a scan has 
 
 **Open.** No fix was tried. The reservation stays, because such pages exceeded the limit without it.
 
-**Test.** `test_scan_under_a_small_limit_reads_a_long_row_group_at_most_20_times` in `tests/data/test_unmeasured_memory.py`, an expected
+**Test.** `test_scan_under_a_small_limit_reads_a_long_row_group_at_most_20_times` in `tests/data/test_memory_estimation.py`, an expected
 failure. It counts bytes, not time.

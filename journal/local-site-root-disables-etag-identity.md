@@ -9,6 +9,6 @@ replaced a revert.
 is still recognized.
 
 **Test.** `test_etag_identifies_a_remote_file_although_the_first_sites_root_is_local` in
-`tests/coordinator/test_listing_evidence.py`.
+`tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** The search for withdrawn retrains also matches the identity that the listed files have without a manifest. No id or stored digest changes.
 
-**Tests.** `tests/coordinator/test_added_manifests.py`.
+**Tests.** `tests/coordinator/test_manifest_changes.py`.
 
 **Cost and limits.** A manifest that replaces another is still a correction, since its hashes or its `revision` may announce one. An earlier release's
 retrain [is an exception](rewritten-manifest-lets-repetition-undo-revert.md). So is a first one if the replicas cannot list every shard.

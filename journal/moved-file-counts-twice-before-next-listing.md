@@ -16,7 +16,7 @@ Asking only the primary missed the move if it then died, and compared its new li
 
 **Rejected.** Waiting one listing interval after a late shard would cost 5 s, and prove nothing for a slow listing.
 
-**Test.** `tests/coordinator/test_moved_files.py`, which has expected failures for the frozen standby, and for a primary that is paused for over 10 s.
+**Test.** `tests/coordinator/test_file_ownership.py`, which has expected failures for the frozen standby, and for a primary that is paused for over 10 s.
 
 **Cost.** For such shards, a round trip and a listing in the first round (not measured). A worker that does not answer is awaited for 10 s, and then its
 listing stands, as that of a dead one does. `detnewton_rejections_total` counts the requests as `outdated_listing`.

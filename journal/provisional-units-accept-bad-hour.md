@@ -9,7 +9,7 @@ were to judge it.
 **Fix.** Only snapshots of the model in service revise provisional units. The newest one joins them only if it has several sites, one of
 which the last accepted snapshot lacked.
 
-**Test.** `tests/verdicts/test_partial_first_hour.py`.
+**Test.** `tests/verdicts/test_initial_units.py`.
 
 **Cost.** If the excluded rows had other units, belong to no absent site and never return, the next hour needs one override.
 

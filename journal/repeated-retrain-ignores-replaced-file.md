@@ -14,7 +14,7 @@ follow-up supersedes nothing, and any other publication ends it. Otherwise the r
 Running the same id again was rejected: a failed or cancelled attempt would overwrite the record of the published one, and the
 next repetition would then undo a revert.
 
-**Test.** `tests/coordinator/test_replaced_files.py`.
+**Test.** `tests/coordinator/test_file_change_detection.py`.
 
 **Cost.** One field in a record and in an outcome. A repetition after a `chmod` or a new hard link trains once more. A retrain
 that an earlier release finished has no digest, so repeating it trains nothing, as the upgrade promises.

@@ -8,7 +8,7 @@ files may be those of the model in service.
 
 **Fix.** Such a follow-up fails if it would publish less coverage than the model in service has. Repeating the request runs it again.
 
-**Test.** `test_follow_up_does_not_publish_less_coverage_than_the_model_in_service` in `tests/coordinator/test_replaced_files.py`.
+**Test.** `test_follow_up_does_not_publish_less_coverage_than_the_model_in_service` in `tests/coordinator/test_file_change_detection.py`.
 
 **Cost.** A file that was replaced with its size and modification time is published only once the missing data has returned.
 The stored input gains `keeps_coverage`, with a default.

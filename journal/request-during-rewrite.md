@@ -5,7 +5,7 @@ The deleted files were published, and the corrected ones were never trained.
 
 **Fix.** A request for a running retrain revokes the confirmation of its files, through `LeaderTerm.requested_ids`.
 
-**Test.** `tests/coordinator/test_request_during_rewrite.py` deletes the snapshot between two rounds, once its files are confirmed,
+**Test.** `tests/coordinator/test_snapshot_rewrites.py` deletes the snapshot between two rounds, once its files are confirmed,
 so it depends on no timing. Without the fix, the model has the deleted 3,000 rows instead of the corrected 2,500.
 
 **Recurring names.** `tests/control/test_last_occurrence.py` showed that `find_last_occurrence` searched too few periods: with 1,440,

@@ -9,7 +9,7 @@ restore for each rejected hour in it.
 may still be queued is omitted, because the backup lacks the queue and it must fire again. The restored store gets both before any leader starts.
 
 **Test.** `test_due_time_fires_again_after_a_restore_only_if_its_retrain_is_lost` and `test_verdicts_are_restored_before_their_model_is_reconciled` in
-`tests/history/test_schedules.py`. `tests/history/test_next_hour.py` compares the windows on processes.
+`tests/history/test_schedules.py`. `tests/history/test_restore_continuity.py` compares the windows on processes.
 
 **Cost.** `history/schedules` has two more fields, and is rewritten when they change (not measured).
 

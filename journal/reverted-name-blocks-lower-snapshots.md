@@ -12,7 +12,7 @@ The first version missed a snapshot that the schedule itself had submitted, beca
 **Open.** A snapshot that was marked before the revert is not reported. `test_discovery_after_a_revert` has that expected failure.
 Nor is one below a rejected name, or a rewritten one after an earlier misnamed snapshot was deleted: see `test_snapshot_at_or_below_the_last_submitted_name_is_reported`.
 
-**Test.** `test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted` in `tests/coordinator/test_withdrawn_discovery.py`.
+**Test.** `test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted` in `tests/coordinator/test_discovery_watermark.py`.
 
 **Cost.** One search of the root for each due time without a snapshot, while an older snapshot is in service. While it finds one, it is repeated at each poll.
 

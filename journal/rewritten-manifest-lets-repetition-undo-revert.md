@@ -10,7 +10,7 @@
 A first version compared only six settings and the newest snapshot, so it refused corrections, and it missed a rollback with `allow_older`.
 The second also compared the columns that other models reserve, so a new model defeated it. The third ignored a column that the request itself reserved.
 
-**Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_added_manifests.py`.
+**Test.** `test_rewritten_manifest_does_not_undo_the_revert_of_an_earlier_release` in `tests/coordinator/test_manifest_changes.py`.
 
 **Cost.** A real correction of such a retrain needs `--allow-older` too if it only deletes files, adds files with earlier times or changes a `revision`, which is the test's expected failure, or removes a name from `reserved_columns`.
 So does a change of a setting that the model does not state, if the record has expired or its settings exceed 4,096 bytes. `tests/coordinator/test_legacy_reserved_columns.py` has the expected failures of these two cases.

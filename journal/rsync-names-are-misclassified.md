@@ -9,7 +9,7 @@ Without `_SUCCESS`, `train` refused a snapshot with `.p.feather.crc32c`, and acc
 **Fix.** A codec's suffix suffices. More checksum suffixes are excluded, in either case.
 
 **Tests.** `test_checksum_file_is_no_staging_entry` and `test_snapshot_with_a_running_job_waits_for_its_marker` in
-`tests/coordinator/test_listing_evidence.py`.
+`tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** A hidden sidecar with any other suffix of six letters or digits still holds back a snapshot without a marker. Excluding every
 lowercase suffix was rejected, because (36/62)^6, or 3.8%, of rsync's suffixes have no capital letter.

@@ -8,7 +8,7 @@
 
 **Fix.** It also skips the model's newest published snapshot. That name does not end the search, so an unmarked directory cannot stall it.
 
-**Test.** `tests/coordinator/test_withdrawn_discovery.py`.
+**Test.** `tests/coordinator/test_discovery_watermark.py`.
 
 **Cost.** The schedule waits for the next snapshot even if the withdrawn one is rewritten, as it does for one that it has submitted itself. A request publishes the correction.
 A restore forgets that name until a request or a publication has set it again.

@@ -14,7 +14,7 @@ Skipping every name that had ever been in service then silently stopped a series
 **Fix.** The newest name that has been in service is skipped. While an operator's choice is in service, so is every other name in the version log.
 If the skipped name has a new marker, `status` asks for a request.
 
-**Test.** `tests/coordinator/test_withdrawn_discovery.py`.
+**Test.** `tests/coordinator/test_discovery_watermark.py`.
 
 **Open.** Once a retrain has followed the revert, a reverted hour below a deleted newer one is submitted again if its settings or modification times differ.
 `test_discovery_after_a_revert` has the expected failures.

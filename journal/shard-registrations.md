@@ -81,7 +81,7 @@ no rows in the newest one. A new leader lacks that knowledge, and waits 120 s as
 
 ## Tests
 
-`tests/retrain/test_registrations.py` succeeds `test_repeated_listings.py`, and the tests of moved, deleted and drained files in `test_moved_files.py` and
+`tests/retrain/test_registrations.py` succeeds `test_repeated_listings.py`, and the tests of moved, deleted and drained files in `test_file_ownership.py` and
 `test_shard_files.py`. Two tests that let a standby add files to a designated worker's list are reversed by `test_standby_never_defines_a_shard`.
 Tests that expected a stale standby to fail a retrain now expect the designated worker's rows. `test_changing_copies.py` therefore changes only the
 standby's disk where a registration is the authority, and no longer accepts a failed retrain.

@@ -9,6 +9,6 @@ logs of tables.
 **Fix.** The shortcut is gone, so a shard's worker applies the rules of every other listing.
 
 **Test.** `test_shards_worker_applies_commit_markers_and_refuses_a_tables_log` in
-`tests/coordinator/test_listing_evidence.py`.
+`tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** Each shard's worker lists the snapshot's top directory. Not measured.

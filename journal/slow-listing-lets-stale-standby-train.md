@@ -15,7 +15,7 @@ stop every hour.
 
 **Test.** `test_slow_listing_is_awaited_until_the_straggler_timeout_if_it_may_contradict_a_standby` and the test after it, in
 `tests/coordinator/test_shard_files.py`, and `test_stale_standby_is_not_trained_on_while_the_primary_lists_slowly` on real processes.
-The test after that one, in `tests/coordinator/test_stale_standby.py`, is the expected failure for a dead primary.
+The test after that one, in `tests/coordinator/test_standby_verification.py`, is the expected failure for a dead primary.
 
 **Cost.** Without a root or a manifest's hashes, a hung listing delays a retrain by 120 s instead of 10 s, if a standby or a pool could replace that worker.
 A tester measured that in every hour while one disk of a pool hangs. Remembering the timeout would hide a disk that has since become merely slow.

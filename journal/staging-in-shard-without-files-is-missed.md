@@ -12,7 +12,7 @@ for any data file. `_impala_insert_staging` counts only while it has entries, be
 tools were not checked against the running tools.
 
 **Tests.** `test_snapshot_with_a_running_job_waits_for_its_marker`, `test_staging_entry_is_found_in_a_site_root_without_files` and
-`test_remains_of_finished_jobs_are_no_staging_entries` in `tests/coordinator/test_listing_evidence.py`.
+`test_remains_of_finished_jobs_are_no_staging_entries` in `tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** What a failed job left in an otherwise empty partition now holds back a snapshot without `_SUCCESS`. On an object store, one
 recursive listing replaces one request for each directory. Not measured.

@@ -9,6 +9,6 @@ publication then compared two empty listings.
 **Fix.** Only denied access has that meaning, and only an absent directory is empty. After any other error, the retrain
 waits.
 
-**Test.** `test_failed_listing_is_not_an_empty_one_unless_access_is_denied` in `tests/coordinator/test_listing_evidence.py`.
+**Test.** `test_failed_listing_is_not_an_empty_one_unless_access_is_denied` in `tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** A retrain with a manifest now waits for an outage of the listing to end.

@@ -8,6 +8,6 @@ case](throttled-listing-with-manifest-omits-files.md).
 
 **Fix.** A failed listing is an error unless access is denied, so it gives no id.
 
-**Test.** `test_failed_listing_is_not_an_empty_one_unless_access_is_denied` in `tests/coordinator/test_listing_evidence.py`.
+**Test.** `test_failed_listing_is_not_an_empty_one_unless_access_is_denied` in `tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** As in the other case.

@@ -8,6 +8,6 @@ exited 0 with coverage 1.
 **Fix.** It reads the manifest. An absent shard is an error, and row counts and fingerprints are checked as in a cluster.
 Weight sums of another column are ignored, because that input trained before.
 
-**Test.** `test_train_honours_the_manifest` in `tests/coordinator/test_listing_evidence.py`.
+**Test.** `test_train_honours_the_manifest` in `tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** With a manifest, `train` hashes its input, at about 0.25 CPU s for each GB.

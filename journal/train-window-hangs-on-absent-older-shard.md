@@ -8,6 +8,6 @@ and its stall detector counts only failed reads and listings.
 
 **Fix.** With `trust_listing`, every snapshot must have the shards of its manifest, marked or not. An older one that lacks any is skipped in advance, and named.
 
-**Test.** `tests/coordinator/test_absent_older_shards.py`.
+**Test.** `tests/coordinator/test_window_listing.py`.
 
 **Cost.** None known. A complete window keeps its id.

@@ -7,6 +7,6 @@ if the snapshots had `_SUCCESS` and manifests that were written without that col
 
 **Fix.** With `trust_listing`, both ways omit those sums.
 
-**Test.** `test_train_window_accepts_marked_snapshots_with_manifests_for_another_weight` in `tests/coordinator/test_listing_evidence.py`.
+**Test.** `test_train_window_accepts_marked_snapshots_with_manifests_for_another_weight` in `tests/coordinator/test_listing_completeness.py`.
 
 **Cost.** `train` decodes each older manifest's header once more (not measured).

@@ -20,7 +20,7 @@ numeric pages: fastparquet writes one for each column, and 24 million rows took 
 
 pyarrow exposes neither page headers nor a part of a batch, so this extends the existing readers of Thrift and FlatBuffers metadata.
 
-**Tests.** `tests/data/test_unmeasured_memory.py`. The bit flips of `tests/data/test_corruption.py` cover the new code.
+**Tests.** `tests/data/test_memory_estimation.py`. The bit flips of `tests/data/test_corruption.py` cover the new code.
 
 **Cost.** Each Parquet footer is parsed once more for a split's first load, except those of small remote files without categories.
 A remote split with a chunk of numbers above 32 MiB takes one more request of 16 KiB.

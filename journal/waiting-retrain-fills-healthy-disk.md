@@ -13,7 +13,7 @@ keeps them until the next version is saved, or for `history.orphan_timeout_secon
 at its present version, and collects their unreferenced blobs at once. The collector's protocol is unchanged, so a commit that did
 need one of them sends it again. A fix in the leader alone would have left a follower with room to fill up.
 
-**Test.** `tests/history/test_delayed_commit_blobs.py`. In the finder's case, the leader now keeps 6.8 MB of its 12 MB.
+**Test.** `tests/history/test_commit_retries.py`. In the finder's case, the leader now keeps 6.8 MB of its 12 MB.
 
 **Cost.** Two passes of the collector on each replica for each retried commit (not measured).
 

@@ -12,6 +12,6 @@ The probe for returned data starts again too.
 
 **Rejected on paper.** Changing the worker's site in place leaves it among the readers of its former site, and keeps its allocation and the verdicts on its copies.
 
-**Test.** `tests/coordinator/test_changed_identity.py`.
+**Test.** `tests/coordinator/test_worker_identity.py`.
 
 **Cost.** Each such change repeats the inventories and the open round, and restarts the timeouts for missing data (not measured). No format or message changes.

@@ -10,7 +10,7 @@ causes also depend on the workers, on their copies and on the newest snapshot's 
 **Fix.** Such a verdict holds only for its submission. The gate's verdicts and the conflicts of sampling rates are stored as
 before.
 
-**Tests.** `tests/verdicts/test_passing_causes.py`.
+**Tests.** `tests/verdicts/test_snapshot_reevaluation.py`.
 
 **Cost.** While a damaged snapshot is in the window, each retrain finds that again and restarts once, after 5 s if it is on
 no worker. Not measured. Verdicts that an earlier release stored remain until their snapshots leave the window.
