@@ -115,9 +115,9 @@ def test_metrics_count_only_the_selected_rows(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", "--workers=2", "--weight=weight", "--where=x > 0", replica_count=1)
     write_weighted_hour(cluster, 0)
-    run_retrain(cluster, 0)
+    retrain_hour(cluster, 0)
     columns, model = write_weighted_hour(cluster, 1), cluster.client.get_model()
     selected = {name: np.asarray(values)[columns["x"] > 0] for name, values in columns.items()}
-    status = run_retrain(cluster, 1)
+    status = retrain_hour(cluster, 1)
     assert status.served_evaluation.row_count == len(selected["x"])
     check_evaluation(status, model, selected)
