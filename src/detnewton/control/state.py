@@ -50,8 +50,9 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """False trains a candidate."""
     pattern: str = ""
     """Of the names in the snapshot's series."""
-    priority: int = 0
     manifest: list[ManifestEntry] = []
+    files: tuple[str, ...] = ()
+    """Sorted paths, relative to the root. Empty unless the client has named them."""
     initial_model: Model | None = None
     baseline_version: int | None = None
     """Replaces the model in service for a candidate. 0 stands for no model."""
@@ -59,6 +60,11 @@ class TrainingRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """Any one of these files completes the snapshot. The empty name stands for the rules of `[snapshots]`."""
     option_names: tuple[str, ...] = ()
     """The settings that the client gave."""
+
+    @property
+    def declared_content(self) -> object:
+        """A request has a manifest or `files`, but not both. Neither is part of the retrain's id."""
+        return self.files or self.manifest
 
     def compute_id(self) -> str:
         """Return the retrain's id. It omits default settings, so that adding a setting changes no id."""
@@ -85,6 +91,16 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The listing has omitted their files."""
     site_keys: dict[str, str] = {}
     """Identifies each site's files of the newest snapshot. Empty unless files belong to sites."""
+    table_version: str | None = None
+    """The attempt reads this version of a table, whatever is committed later."""
+    unreadable_version: str | None = None
+    """An earlier `table_version`, of which the listing has found that the log or a file was deleted."""
+
+    def replaces_version(self, other: "FileSet") -> bool:
+        return other.table_version is not None and self.unreadable_version == other.table_version
+
+    def omit_table_versions(self) -> "FileSet":
+        return msgspec.structs.replace(self, table_version=None, unreadable_version=None)
 
     def is_restriction_of(self, other: "FileSet") -> bool:
         """Return whether the newest snapshot is that of `other`, without the files of further suspended sites."""
@@ -224,6 +240,10 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """Of the most recent distinct values of `override`."""
     stated_interval_seconds: float | None = None
     """Of the last `override` that was not a plain pause, unless the configured settings have applied since."""
+    is_paused: bool = False
+    """It suspends whichever settings apply, until an operator resumes the schedule."""
+    pause_revision: int = 0
+    """At which it was last paused or resumed."""
     fired_due_times: tuple[float, ...] = ()
     """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
     last_snapshot: str | None = None
@@ -273,7 +293,9 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     revision: int = 0
     """Increases with each change that a delayed write could undo."""
     minimum_revision: int = 0
-    """That of the last restore or deletion of a model, which have discarded the evidence against older writes."""
+    """That of the last restore, which has discarded the evidence against older writes, or of an expired deletion."""
+    deletion_revisions: dict[str, int] = {}
+    """By recently deleted model: the `minimum_revision` of its writes."""
     preloaded_snapshot: str | None = None
     preload_revision: int = 0
     suspended_sites: tuple[str, ...] = ()

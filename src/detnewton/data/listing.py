@@ -17,6 +17,7 @@ from detnewton.data.completion import has_parent_marker, is_staged_in_parent
 from detnewton.data.data_file import Directory
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER, is_listed_directory, is_staging
+from detnewton.data.partitions import NULL_PARTITION_VALUE
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.selection import select_span
 from detnewton.data.snapshots import (
@@ -27,6 +28,7 @@ from detnewton.data.snapshots import (
     list_shard_files,
     resolve_uri,
 )
+from detnewton.data.table_logs.roots import locate_table_file
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array
@@ -38,8 +40,6 @@ from detnewton.vectors import is_vector
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
-_NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
-"""What Spark, Hive and Arrow write for a null."""
 _IMPALA_STAGING_NAME = "_impala_insert_staging"
 """Impala leaves this directory behind, empty, when it has committed."""
 
@@ -92,7 +92,7 @@ class DataLocation:
             return EVERY_SITE
         if directory := self.find_site_directory(path):
             value = directory.partition("=")[2]
-            return EVERY_SITE if value in ("", _NULL_PARTITION_VALUE) else unquote(value)
+            return EVERY_SITE if value in ("", NULL_PARTITION_VALUE) else unquote(value)
         raise InputError(
             f"file {path} belongs to no site: snapshots.site_partition is {self.site_partition!r}, "
             f"so its path needs a directory {self.site_partition}=SITE"
@@ -134,7 +134,10 @@ def list_snapshot_files(
 
 def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:
     """Return the file of a catalog's `entry`, without listing anything."""
-    [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
+    if entry.metadata:
+        return locate_table_file(str(location.root), entry)
+    uris = {"/": str(location.root)} if entry.is_named else location.get_snapshot_uris(snapshot, entry.site)
+    [(prefix, uri)] = uris.items()
     file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version, entry.is_splittable)
     return structs.replace(file, change_time_ns=entry.change_time_ns)
 

@@ -1,24 +1,35 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice, takewhile
+
+from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation
 from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.nodes.coordinator.named_files import resolve_named_files
+from detnewton.nodes.coordinator.pruning import prune_snapshot
 from detnewton.nodes.coordinator.series import UnlistedHandler, is_persistent_error, iterate_cycle, iterate_snapshots
 from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
+)
+from detnewton.nodes.coordinator.table_window import (
+    has_partition_marker,
+    is_partition_complete,
+    iterate_partitions,
+    resolve_partition,
 )
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.verdicts.ledger import Verdict
@@ -59,6 +70,8 @@ def list_window(
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
     has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
+    table_version: str | None = None,
+    named_paths: Sequence[str] = (),
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -80,14 +93,40 @@ def list_window(
         pattern,
         spec.suspended_sites,
     )
+    named = resolve_named_files(config, inspector.location, spec, named_paths) if named_paths else None
     unlisted: dict[str, str] = {}
     series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
+    if log := open_table_log(config.root, table_version):
+        if spec.manifest or config.shards:
+            raise InputError("a table's log is its manifest: omit the request's manifest and snapshots.shards")
+        spec, newest_time = replace(spec, table_version=log.version), parse_logical_time(pattern, spec.snapshot)
+        if window_size > 1 and newest_time is None:
+            raise InputError(f"window={window_size} of a table needs partitions that do not recur, unlike {pattern!r}")
+        series = (item for item in iterate_partitions(log, pattern) if item[1] < (newest_time or 0))
+        cached_names = set()
+
+    def resolve_snapshot(name: str) -> Snapshot:
+        assert log is not None
+        if spec.settings.label_marker and not has_partition_marker(inspector.location, name, marker):
+            error_type = InputError if config.trust_listing else IncompleteSnapshotError
+            raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
+        traces_compactions = not config.trust_listing
+        return resolve_partition(log, inspector.location, name, spec.settings, traces_compactions=traces_compactions)
 
     def is_unchanged(name: str) -> bool:
         cached = cached_snapshots.get(name)
         return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
 
-    if config.trust_listing:
+    if named:
+        newest = named
+    elif log:
+        newest = resolve_snapshot(spec.snapshot)
+        if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
+            raise IncompleteSnapshotError(
+                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet; if one commit writes "
+                'a whole partition, set snapshots.completion = "job-commit"'
+            )
+    elif config.trust_listing:
         if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):
             raise InputError(
                 f"snapshot {spec.snapshot!r} has no {marker} file (label_marker), so its labels are not final"
@@ -98,14 +137,16 @@ def list_window(
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     # The absence of a marker means nothing if the writer does not write any.
-    trusts_older = window_size > 1 and config.trust_listing and not inspector.has_marker(spec.snapshot)
-    reusable = {} if spec.manifest or config.trust_listing else {spec.snapshot: newest}
+    trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
+    reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
 
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            if name in cached_names or is_unchanged(name):
+            if log:
+                snapshot = resolve_snapshot(name)
+            elif name in cached_names or is_unchanged(name):
                 snapshot = cached_snapshots[name]
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
@@ -140,9 +181,13 @@ def list_window(
             else:
                 skipped[name] = cause
 
+    def prune_files(snapshot: Snapshot) -> Snapshot:
+        """A request's manifest is the coverage denominator as a whole."""
+        return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
+
     return WindowListing(
         spec=spec,
-        snapshots=[newest, *older],
+        snapshots=list(map_in_threads(prune_files, [newest, *older], thread_count)),
         ages=ages,
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
