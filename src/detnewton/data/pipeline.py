@@ -331,6 +331,11 @@ class SplitPipeline:
         with self._condition:
             return round(self._row_capacity / self._get_allocation(slot).memory_ratio)
 
+    def measure_capacity(self, slot: str = "") -> int:
+        """Return `estimate_capacity`, or 0 if no split has been loaded yet."""
+        with self._condition:
+            return 0 if self._get_allocation(slot).rows_per_byte is None else self.estimate_capacity(slot)
+
     def estimate_row_count(self, indices: Iterable[int], slot: str = "") -> int:
         """Return the selected rows that a scan of these splits receives. For unloaded ones, it follows from bytes."""
         with self._condition:

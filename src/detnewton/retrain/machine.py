@@ -281,6 +281,9 @@ class RetrainMachine:
         """The pilot interrupts round 1, which then opens again at the pilot's point, with the rows loaded so far."""
         members = self.members
         if (pilot := members.pilot) is None:
+            if supervisor.scheduler.is_overflow_small():  # A pilot would delay all workers for a few splits.
+                self._open_round(supervisor, now, may_hold_rows=False)
+                return
             pilot = members.pilot = PilotExchanges(
                 first.parent, first.collector.request, members.workers, self._timing, members.reporter.round_start_time
             )
@@ -441,7 +444,7 @@ class RetrainMachine:
         checkpoint, vectors = add_id_state(checkpoint, initial_model, start.published_model if served.model else None)
         return Parent.load(encode_value(checkpoint), reference_blob).add_vectors({**vectors, **served.id_files})
 
-    def _open_round(self, supervisor: Supervisor, now: float) -> None:
+    def _open_round(self, supervisor: Supervisor, now: float, may_hold_rows: bool = True) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""
         assert self._parent is not None
         is_renewal, reopen_count = self._final_commit is not None, self._round.reopen_count + 1 if self._round else 0
@@ -459,7 +462,7 @@ class RetrainMachine:
             float(supervisor.table.byte_counts.sum()),
             self._sent_digests,
             self._start.thread_count,
-            holds_rows=is_pilot_possible(self._parent.checkpoint, self.members.workers),
+            holds_rows=may_hold_rows and is_pilot_possible(self._parent.checkpoint, self.members.workers),
         )
         self.members.pilot, self.members.needs_pilot = None, False
         self._sent_digests = set(self._round.recorded_request.vectors)

@@ -172,6 +172,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     read_byte_count: int = 0
     """Read from storage under this assignment."""
     capacity: int = 0
+    """As in `Inventory`, but 0 until it has loaded a split."""
     needs_memory: bool = False
     """Its rows do not fit, and the request `holds_rows`."""
     failures: dict[int, SplitFailure] = {}

@@ -33,6 +33,10 @@ _BALANCE_SECONDS_PER_WORKER = 2e-4
 """Between two searches for splits to recall, for each worker that is loading. It bounds the leader's time on them."""
 _MIN_STEP_SHARE = 0.25
 """Of its site's median load. A worker with less is slow, and its Hessian would cost as much as anyone's."""
+_MIN_FULL_RATIO = 0.95
+"""Of a worker's load to its capacity. Below it, something else has filled its memory, such as another retrain."""
+_MAX_STREAMING_RATIO = 1.25
+"""Up to this ratio, reading the excess in each round costs a worker at most one more read in five rounds."""
 _MAX_LOAD_RATIO = 1.5
 """To the mean. A fast machine pulls up to this much, and more is left over from its peers' absence."""
 
@@ -295,6 +299,15 @@ class Scheduler:
             )
             for worker in workers
         ]
+
+    def is_overflow_small(self) -> bool:
+        """Return whether the pool's memory holds the splits, and the fullest worker gets slightly more than fits."""
+        self._update_capacities()
+        shares = self._queue.estimate_shares(worker for worker in self.workers.values() if worker.is_usable)
+        ratios = {worker: (worker.load + share) / worker.memory_capacity for worker, share in shares.items()}
+        if (fullest := max(ratios, key=ratios.__getitem__, default=None)) is None or fullest.is_pool_full:
+            return False
+        return fullest.is_capacity_measured and _MIN_FULL_RATIO < ratios[fullest] < _MAX_STREAMING_RATIO
 
     def repeat_allocation(self, worker: Worker) -> None:
         self._changed_workers[worker] = None

@@ -37,6 +37,7 @@ class Worker:
     thread_count: int = 1
     memory_capacity: float = 0.0
     """The file bytes whose rows fit in its memory."""
+    is_capacity_measured: bool = False
     is_pool_full: bool = False
     """The splits exceed the memory of all workers together."""
     read_byte_count: int = 0
@@ -179,6 +180,7 @@ class Worker:
         """Return whether the report, which is for the open request, shows progress."""
         self.read_byte_count = max(self.read_byte_count, report.read_byte_count)
         self.memory_capacity = report.capacity or self.memory_capacity
+        self.is_capacity_measured = report.capacity > 0
         self._record_reads(report)
         if report.allocation_number > self.inventory_number:
             self.received_number = max(self.received_number, report.allocation_number)

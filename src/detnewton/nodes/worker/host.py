@@ -217,7 +217,7 @@ class SplitHost:
         return progress
 
     def get_usage(self) -> tuple[int, int]:
-        return self._pipeline.read_byte_count, self._pipeline.estimate_capacity(self._slot)
+        return self._pipeline.read_byte_count, self._pipeline.measure_capacity(self._slot)
 
     def _build_source(self, item: AllocatedSplit) -> SplitSource:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
