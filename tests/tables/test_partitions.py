@@ -1,11 +1,14 @@
 """`where` on partition keys, and requests that name their files."""
 
-from datetime import UTC, datetime
+import json
+from datetime import UTC, date, datetime
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
+from sklearn.metrics import log_loss
 
 from detnewton.errors import InputError
 from tests.support.commands import run_command
@@ -97,3 +100,24 @@ def test_a_request_names_its_files(tmp_path, start_cluster):
     ]:
         with pytest.raises(InputError, match=message):
             client.submit_retrain("hour=3", **fields)
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+def test_keys_are_features_in_training_and_scoring(tmp_path, is_table):
+    days = [date(2027, 1, 1 + hour % 2) for hour in range(3)]
+    parts = [create_rows(hour, hour).append_column("day", pa.repeat(days[hour], 3000)) for hour in range(3)]
+    rows, path = pa.concat_tables(parts), tmp_path / "data"
+    if is_table:
+        write_deltalake(path, rows, partition_by=["day", "hour"])
+    else:
+        pq.write_to_dataset(rows, path, partition_cols=["day", "hour"])
+    model = train_model(path, features=("x", "hour", "day"), categorical=("day",), where="day < '2027-02-01'")
+    is_first_day = rows["hour"].to_numpy() != 1
+    columns = {'day="2027-01-01"': is_first_day, 'day="2027-01-02"': ~is_first_day, "day=other": np.zeros(9000)}
+    assert_optimum(model, pa.table(rows.to_pydict() | columns))
+    model.save(tmp_path / "model.json")
+    result = run_command("evaluate", tmp_path / "model.json", path, "--json")
+    expected = log_loss(rows["label"], model.predict_proba(rows.to_pandas().astype({"day": str})))
+    assert json.loads(result.stdout)["log_loss"] == pytest.approx(expected)
+    with pytest.raises(InputError, match=r"day.*2027-01-0"):
+        train_model(path, features=("x", "day"))

@@ -14,6 +14,7 @@ from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.partitions import create_partition_filter
 from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
+from detnewton.data.stores import URI_SCHEME
 from detnewton.data.table_logs.roots import find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
@@ -79,9 +80,9 @@ def prepare_source(
 
 def describe_source(root: str, snapshot: str) -> Source:
     """Return a snapshot that is already under a data root."""
-    store, path = resolve_uri(root)
     with translate_path_errors():
-        return Source(path if store.is_local else root, snapshot, find_current_files(get_snapshot_uri(root, snapshot)))
+        files = find_current_files(get_snapshot_uri(root, snapshot))
+    return Source(root if URI_SCHEME.match(root) else resolve_uri(root)[1], snapshot, files)
 
 
 def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:

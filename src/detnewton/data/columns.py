@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from detnewton.cell_text import NUMBER
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES
-from detnewton.data.partitions import list_unselected_keys
+from detnewton.data.partitions import is_partition_field, list_unselected_keys
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
@@ -185,6 +185,8 @@ def check_columns(
         if index >= len(numeric_names):
             if not is_categorical_type(types[name]):
                 raise InputError(f"column {name!r} has type {types[name]}, expected text, numbers or booleans")
+        elif is_partition_field(table.schema.field(name)):  # A directory's name has no type.
+            continue
         elif not (is_categorical_type if table.is_text or parses_text else is_numeric_type)(types[name]):
             raise InputError(
                 f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"

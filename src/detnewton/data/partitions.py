@@ -2,17 +2,14 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from datetime import datetime
 from functools import cache, partial
 from urllib.parse import unquote
 
 import pyarrow as pa
-from msgspec import structs
 
 from detnewton.cell_text import fold_name
 from detnewton.data.table_file import RowSpan, TableFile
-from detnewton.errors import InputError
-from detnewton.formats.settings import CsvDialect, DataSettings
+from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.row_filter.values import can_match_partition, convert_to_datetime
 
@@ -22,14 +19,7 @@ PartitionFilter = Callable[[FileMetadata], bool]
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 _PARTITION_METADATA = {b"detnewton.partition": b""}
-_TYPES = {
-    bool: pa.bool_(),
-    int: pa.int64(),
-    float: pa.float64(),
-    str: pa.string(),
-    type(None): pa.null(),
-    datetime: pa.timestamp("us", "UTC"),
-}
+_TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
 
 
 def parse_partition_values(path: str) -> dict[str, PartitionValue]:
@@ -48,25 +38,10 @@ def is_partition_field(field: pa.Field) -> bool:
 
 def list_unselected_keys(table: TableFile, settings: DataSettings) -> list[str]:
     """Return the partition columns that no setting names exactly. They are no features, whatever a pattern matches."""
-    names = {*map(fold_name, (*settings.features, *(settings.bucket or ()))), *_list_discrete_names(settings)}
+    names = set(
+        map(fold_name, (*settings.features, *settings.categorical, *(settings.ids or ()), *(settings.bucket or ())))
+    )
     return [field.name for field in table.schema if is_partition_field(field) and fold_name(field.name) not in names]
-
-
-def convert_partition_values(metadata: FileMetadata, dialect: CsvDialect) -> dict[str, PartitionValue | datetime]:
-    """Text becomes a number if `dialect` uses the column as one. A category or an id remains text."""
-    values: dict[str, PartitionValue | datetime] = dict(metadata.partition_values)
-    if not (values and isinstance(dialect, DataSettings)):
-        return values
-    discrete_names = _list_discrete_names(dialect)
-    names = filter(None, (dialect.label, dialect.weight, dialect.offset, *dialect.features))
-    numeric_names = set(map(fold_name, names)) - discrete_names | set(map(fold_name, dialect.bucket or ()))
-    text_names = discrete_names.union(map(fold_name, dialect.segments or ()))
-    for key, value in metadata.partition_values:
-        if fold_name(key) in numeric_names:
-            values[key] = _parse_number(key, value)
-        elif key in metadata.temporal_keys and value is not None and fold_name(key) not in text_names:
-            values[key] = convert_to_datetime(value)
-    return values
 
 
 def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
@@ -76,24 +51,25 @@ def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
 
     @cache
     def can_match_values(metadata: FileMetadata) -> bool:
+        values: dict[str, object] = dict(metadata.partition_values)
         try:
-            values = convert_partition_values(metadata, settings)
-        except InputError:  # The reader reports it.
+            values |= {key: convert_to_datetime(values[key]) for key in metadata.temporal_keys if values.get(key)}
+        except ValueError:  # The reader reports it.
             return True
-        # A date that is a category remains text here, but the file may store it as a date.
-        unknown_keys = {key for key in metadata.temporal_keys if isinstance(values.get(key), str)}
-        return can_match_partition(row_filter, {key: values[key] for key in values.keys() - unknown_keys})
+        return can_match_partition(row_filter, values)
 
     return can_match_values
 
 
-def add_partition_columns(table: TableFile, metadata: FileMetadata | None, dialect: CsvDialect) -> TableFile:
+def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
     """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
     metadata = metadata or FileMetadata(tuple(parse_partition_values(table.path).items()))
     stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
-    if not (values := tuple(item for item in metadata.partition_values if fold_name(item[0]) not in stored_names)):
+    if not (
+        constants := {key: value for key, value in metadata.partition_values if fold_name(key) not in stored_names}
+    ):
         return table
-    constants = convert_partition_values(structs.replace(metadata, partition_values=values), dialect)
+    temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
     fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
 
@@ -101,29 +77,12 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None, diale
         stored_columns = span.read_columns([name for name in names if name not in constants])
         for name in names:
             if name in constants:
-                yield pa.chunked_array([pa.repeat(pa.scalar(constants[name], schema.field(name).type), span.row_count)])
+                yield pa.chunked_array([pa.repeat(constants[name], span.row_count)])
             else:
                 yield next(stored_columns)
 
     def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
         for span in stored.read_spans([name for name in names if name not in constants]):
-            yield replace(span, read_columns=partial(read_columns, span))
+            yield replace(span, read_columns=partial(read_columns, span), temporal_names=temporal_names)
 
     return table.wrap_spans(read_spans, schema)
-
-
-def _list_discrete_names(settings: DataSettings) -> set[str]:
-    return set(map(fold_name, (*settings.categorical, *(settings.ids or ()))))
-
-
-def _parse_number(key: str, value: PartitionValue) -> PartitionValue:
-    if not isinstance(value, str):
-        return value
-    if value.lower() in ("true", "false"):
-        return value.lower() == "true"
-    try:
-        return float(value)
-    except ValueError:
-        raise InputError(
-            f"partition key {key!r} has the value {value!r}, expected a number; name it in --categorical or --ids"
-        ) from None

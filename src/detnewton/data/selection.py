@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.arrow_arrays import convert_to_numpy, factorize_column, read_validity
-from detnewton.cell_text import NULL_MARKERS
+from detnewton.cell_text import NULL_MARKERS, fold_name
 from detnewton.data import cells
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
 from detnewton.data.table_file import RowSelection, RowSpan
@@ -152,7 +152,10 @@ class _FilterColumn:
         values, indices = factorize_column(
             self._column.cast(self._type).cast(pa.timestamp("us"), safe=False) if is_timestamp else self._column
         )
-        return list(self._decode_texts(values) if self._type in TEXT_TYPES else values), indices
+        cell_values = list(self._decode_texts(values) if self._type in TEXT_TYPES else values)
+        if fold_name(self._name) in self._span.temporal_names:
+            return [value and convert_to_datetime(value) for value in cell_values], indices
+        return cell_values, indices
 
     def _decode_texts(self, values: Iterable[bytes | None]) -> Iterator[str | None]:
         for value in values:

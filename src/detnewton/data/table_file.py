@@ -68,6 +68,8 @@ class RowSpan:
     """Returns the exact bounds of each decoded batch of a vector's element, which `read_columns` rounds to float64."""
     selection: RowSelection | None = None
     """Set by `select_span`. An invalid cell of an unselected row is replaced instead of refused."""
+    temporal_names: frozenset[str] = frozenset()
+    """The folded names of the partition columns whose text a row filter compares as a time."""
 
     @property
     def is_selected(self) -> np.ndarray | None:

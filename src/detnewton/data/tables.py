@@ -74,7 +74,7 @@ def open_table(
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
     table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
-    table = add_partition_columns(table, file.metadata, dialect)
+    table = add_partition_columns(table, file.metadata)
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
