@@ -1,14 +1,15 @@
 """A leader in the test's process. An idle one runs no retrain, so that the test saves their rounds."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from detnewton.control.commands import SubmitRetrain
 from detnewton.control.order import resolve_snapshot
-from detnewton.control.schedule import get_priority
 from detnewton.control.state import TrainingRequest
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
@@ -38,7 +39,7 @@ async def run_idle_leader(config):
 
 def build_request(state, name, model=DEFAULT_MODEL, publish=True, **settings):
     snapshot, pattern = resolve_snapshot(state.get_model(model), name)
-    fields = {"model": model, "publish": publish, "pattern": pattern, "priority": get_priority(model, publish)}
+    fields = {"model": model, "publish": publish, "pattern": pattern}
     return TrainingRequest(snapshot=snapshot, settings=TrainingSettings(**settings), **fields)
 
 
@@ -60,3 +61,8 @@ async def publish_active_retrain(term, state=RetrainState.PUBLISHED, retrain=Non
         model = replace(commit.model, snapshot=retrain.request.snapshot.name, **fields)
         await term.save_commit(retrain, replace(commit, model=model), 0.0)
     return version
+
+
+async def run_step_at(schedule_runner, settings, now):
+    with patch("detnewton.nodes.coordinator.term.time", SimpleNamespace(time=lambda: now, monotonic=time.monotonic)):
+        await schedule_runner.run_step(settings, now)
