@@ -37,6 +37,16 @@ def test_hundred_models_that_are_due_at_once_all_publish():
     assert not world.submit("hour-1", model="extra") and "limit of 100 models" in world.refusal
 
 
+def test_hundred_candidates_are_retained_beside_a_hundred_published_models():
+    world = World()
+    for index in range(100):
+        assert world.submit("hour-1", model=f"model-{index}") and world.finish()
+    candidate_ids = {world.submit("hour-1", publish=False, l2=float(index)) for index in range(100)}
+    while world.finish():
+        pass
+    assert candidate_ids <= world.state.retrains.keys() and len(world.state.retrains) == 200
+
+
 def test_any_model_with_a_higher_priority_preempts_the_lowest():
     world = World(max_running_count=2)
     world.config = PRIORITY_CONFIG

@@ -204,7 +204,7 @@ def test_many_retrains_of_one_target_do_not_evict_the_records_of_another(world, 
     for index in range(2 * RETAINED_RETRAIN_COUNT):
         last_id = world.run_retrain("hour-1", FAILED, l2=float(index), **target)
     assert expected_ids | {last_id} <= world.state.retrains.keys()
-    assert len(world.state.retrains) == RETAINED_RETRAIN_COUNT
+    assert len(world.state.retrains) == RETAINED_RETRAIN_COUNT + (target == {"model": "other"})
 
 
 def measure_turn(world, delay="no worker", round_time=1000):

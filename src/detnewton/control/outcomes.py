@@ -5,10 +5,12 @@ from collections import defaultdict
 from detnewton.control.draft import StateDraft
 from detnewton.control.state import Interruption, Origin, Retrain, Sampling
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.verdicts.ledger import Verdict, compute_settings_digest
 
 MAX_REASON_LENGTH = 4000
 RETAINED_RETRAIN_COUNT = 100
+"""Besides the last one of each named model, which never expires."""
 _MODEL_MEASURES = GateMeasure.EXPECTED_LOG_LOSS, GateMeasure.BASELINE
 """A failure of these says nothing about the newest snapshot."""
 
@@ -113,7 +115,8 @@ def expire_retrains(draft: StateDraft) -> None:
     """Delete the oldest finished retrains of the target that has the most, except those that a model refers to."""
     state = draft.state
     finished = [retrain for retrain in state.retrains.values() if retrain.is_finished]
-    if (excess_count := len(finished) - RETAINED_RETRAIN_COUNT) <= 0:
+    named_count = sum(bool(model.last_retrain_id) for name, model in state.models.items() if name != DEFAULT_MODEL)
+    if (excess_count := len(finished) - named_count - RETAINED_RETRAIN_COUNT) <= 0:
         return
     pinned_ids = {model.last_retrain_id for model in state.models.values()}
     pinned_ids |= {model.publication.retrain_id for model in state.models.values() if model.publication}

@@ -114,10 +114,10 @@ def _plan_running_attempts(
     running = state.list_running()
     queue = list_queue(state, config)
     queued = [item for item in queue if item.is_runnable and item.attempt.state is RetrainState.PENDING]
+    running_by_target = {retrain.target: retrain for retrain in running}
 
     def list_startable(replaced: Retrain | None) -> list[Retrain]:
-        busy_targets = {retrain.target for retrain in running if retrain is not replaced}
-        return [retrain for retrain in queued if retrain.target not in busy_targets]
+        return [retrain for retrain in queued if running_by_target.get(retrain.target, replaced) is replaced]
 
     if len(running) < observations.max_running_count and (startable := list_startable(None)):
         yield commands.StartAttempt(startable[0].id, startable[0].attempt.number)

@@ -36,7 +36,7 @@ async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
         if isinstance(error, FirstSnapshotAbsentError):  # Otherwise its first file would count as all of it.
             request = replace(request, markers=tuple(marker or SUCCESS_MARKER for marker in request.markers))
         command = replace(command, request=request, listing=str(error))
-    async with term.lock_writes((request.model, request.publish)):
+    async with term.lock_writes((request.model, request.publish), is_request=True):
         term.requested_ids |= {retrain.id for retrain in term.state.list_running()} & {retrain_id}
         await term.save_command(command)
     return retrain_id

@@ -103,12 +103,16 @@ class LeaderTerm:
         return current is not None and current.attempt.state is RetrainState.RUNNING
 
     @asynccontextmanager
-    async def lock_writes(self, target: tuple[str, bool] | None = None) -> AsyncIterator[None]:
+    async def lock_writes(
+        self, target: tuple[str, bool] | None = None, *, is_request: bool = False
+    ) -> AsyncIterator[None]:
         """Serialize writes, including the choice of the next version number.
 
-        A write for `target` waits with that target's priority, and any other write with the highest.
+        A write for `target` waits with that target's priority, and any other write with the highest. A request
+        precedes the rounds of its priority, because its client has a timeout.
         """
-        async with self._lock.acquire_lock(self.config.get_priority(*target) if target else math.inf):
+        priority = self.config.get_priority(*target) + is_request / 2 if target else math.inf
+        async with self._lock.acquire_lock(priority):
             if self._ended.is_set():
                 raise TermEndedError(self._end_reason)
             yield
