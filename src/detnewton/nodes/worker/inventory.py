@@ -99,6 +99,11 @@ class Storage:
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
+            if assignment.has_declared_files and (self.is_private or self.identity.shard):
+                error = InputError("a table or a request's files need workers without --shard and --data-directory")
+                return SnapshotListing(Holding([], False, "none"), {}, error)
+            if assignment.has_declared_files:
+                return SnapshotListing()
             digests = assignment.change_digests[age] if assignment.change_digests else {}
             if is_shared and digests and not (age == 0 and assignment.needs_feature_names):
                 return SnapshotListing()
