@@ -770,5 +770,6 @@ The [manual](../README.md#documentation) describes the present product.
 - [Recomputing only the rows whose curvature changed](incremental-hessian.md)
 - [The retrain queue and its storage](retrain-queue.md)
 - [The row filter](row-filter.md)
+- [Priority, pauses and deletion with 100 models](many-model-commands.md)
 
 [Concurrent retrains share one read](shared-reads.md).
