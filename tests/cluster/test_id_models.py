@@ -73,7 +73,7 @@ def test_gate_scores_the_model_in_service_with_all_its_ids(data_directory, start
     cluster = start_cluster(data_directory, "--workers", 1, *options, replica_count=1)
     client = cluster.client
 
-    def check_retrain(hour, expected_state, **settings):
+    def check_gate(hour, expected_state, **settings):
         shards = [build_columns((hour, shard), is_inverted=hour == 5)[0] for shard in range(4)]
         margins = [client.get_model().compute_margins(rows) * (1 - 2 * rows["label"]) for rows in shards]
         status = check_retrain(client, hour, expected_state, **settings)
@@ -81,11 +81,11 @@ def test_gate_scores_the_model_in_service_with_all_its_ids(data_directory, start
         return status
 
     check_retrain(client, 1, features=["x"])
-    check_retrain(2, "published", cross=["ad:page"], bucket=["x"], **IDS)
-    assert "the settings omit its column 'ad'" in check_retrain(3, "rejected", features=["x"]).reason
-    check_retrain(3, "rejected", features=["x", "page"], ids=["page"])
-    check_retrain(4, "published", **IDS)
-    last = check_retrain(5, "rejected", **IDS)
+    check_gate(2, "published", cross=["ad:page"], bucket=["x"], **IDS)
+    assert "the settings omit its column 'ad'" in check_gate(3, "rejected", features=["x"]).reason
+    check_gate(3, "rejected", features=["x", "page"], ids=["page"])
+    check_gate(4, "published", **IDS)
+    last = check_gate(5, "rejected", **IDS)
 
     wait_until(lambda: run_audit(cluster.state_directory)["expired_count"] >= len(last.rounds))
 

@@ -120,11 +120,15 @@ class SimulatedWorker:
     def set_splits(self, request, splits, expected_byte_count):
         self._splits, self._columns = splits, decode_value(request.columns, Columns)
         self._failures = {index: failure for index, failure in self._failures.items() if index in splits}
+        self._start_work()
 
     def start_part(self, number, request, reference_blob, splits, is_supplement):
         assert not any(part.shares.keys() & splits for part in self._parts.values())
         task = decode_value(request.task, RoundTask) if request.task else None
         self._parts[number] = _Part(task, reference_blob, is_supplement, dict.fromkeys(splits, 0.0))
+        self._start_work()
+
+    def _start_work(self):
         if not self._is_working:
             self._is_working = True
             self._cluster.schedule_event(0, self._choose_work)
@@ -214,7 +218,7 @@ class SimulatedWorker:
             self._finish_part(number)
         options = [(number, i) for number, part in self._parts.items() for i, share in part.shares.items() if share < 1]
         if not options:
-            self._is_working = False
+            self._is_working = self._preload_split()
             return
         if not (options := [(number, i) for number, i in options if not self._is_hung(self._parts[number], i)]):
             self._cluster.schedule_event(STEP_SECONDS, self._choose_work)
@@ -223,14 +227,13 @@ class SimulatedWorker:
             options, key=lambda o: (self._splits[o[1]].is_backup, self._get_key(o[1]) not in self._cache)
         )
         part, key, cluster = self._parts[number], self._get_key(index), self._cluster
-        disk, cpu = cluster.faults.get_slowness(self.spec.name, cluster.now)
+        _, cpu = cluster.faults.get_slowness(self.spec.name, cluster.now)
         task = part.task
         has_hessian = bool(task and task.is_hessian_new and (task.kind is RoundKind.POOLED or not part.is_supplement))
         seconds, end_share = cpu * (GRADIENT_SECONDS + HESSIAN_SECONDS * has_hessian), 1.0
         loaded_share = 1.0 if key in self._cache else self._loaded_shares.get(key, 0.0)
         if is_loading := task is None or part.shares[index] >= loaded_share:
-            needs_pages = self._touched_byte_count < sum(self._cache.values()) + key[1].byte_count <= self._capacity
-            seconds += max(disk * READ_SECONDS, cpu * DECODE_SECONDS * (NEW_PAGE_FACTOR if needs_pages else 1))
+            seconds += self._get_load_seconds(key)
         else:
             end_share = loaded_share
         seconds *= max(key[1].byte_count, 1) / FULL_SHARE_BYTES * 2 / self.spec.thread_count
@@ -242,6 +245,47 @@ class SimulatedWorker:
             self._choose_work()
 
         cluster.schedule_event((end_share - part.shares[index]) * seconds, complete_step)
+
+    def _get_load_seconds(self, key):
+        """Of a full share, on two threads."""
+        disk, cpu = self._cluster.faults.get_slowness(self.spec.name, self._cluster.now)
+        needs_pages = self._touched_byte_count < sum(self._cache.values()) + key[1].byte_count <= self._capacity
+        return max(disk * READ_SECONDS, cpu * DECODE_SECONDS * (NEW_PAGE_FACTOR if needs_pages else 1))
+
+    def _preload_split(self):
+        """As `SplitPipeline` does, load an allocated split that is in no part, if it fits. Return whether one loads."""
+        cluster, name, session = self._cluster, self.spec.name, self.session
+
+        def needs_load(key):
+            if (
+                key in self._cache
+                or key in self._summaries
+                or sum(self._cache.values()) + key[1].byte_count > self._capacity
+            ):
+                return False
+            checks = cluster.faults.is_hung, cluster.faults.get_load_failure
+            return not any(check(name, file.path, cluster.now) for check in checks for file in key[1].files)
+
+        keys = map(self._get_key, self._splits) if session and self._columns.names else ()
+        if (key := next(filter(needs_load, keys), None)) is None:
+            return False
+        seconds = (
+            self._get_load_seconds(key) * max(key[1].byte_count, 1) / FULL_SHARE_BYTES * 2 / self.spec.thread_count
+        )
+        start_share = self._loaded_shares.get(key, 0.0)
+        end_share = min(1.0, start_share + STEP_SECONDS / seconds)
+
+        def complete_step():
+            if self.session is session:
+                self._read_byte_count += (end_share - start_share) * key[1].byte_count
+                self._loaded_shares[key] = end_share % 1
+                if end_share == 1:
+                    self.load_count += 1
+                    self._keep_split(key)
+            self._choose_work()
+
+        cluster.schedule_event((end_share - start_share) * seconds, complete_step)
+        return True
 
     def _is_hung(self, part, index):
         faults, now, key = self._cluster.faults, self._cluster.now, self._get_key(index)

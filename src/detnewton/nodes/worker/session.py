@@ -344,7 +344,10 @@ class Session:
                 self.finish_part(number, None, 0.0)
         started = set().union(*self._running.values(), *(part.attempts for part in self._sent.values()))
         self._omitted |= optional - started
-        unneeded = self._omitted.union(self._failures, deferred - started, self._list_waiting_preloads(request, tasks))
+        # An earlier process has answered for these, so the next round finds them in memory only if they load now.
+        reloads = {attempt for attempt, task in tasks.items() if task.role is TaskRole.ANSWERED} - started
+        waiting = self._list_waiting_preloads(request, tasks, reloads)
+        unneeded = (self._omitted - reloads).union(self._failures, deferred - started, waiting)
         needed = {attempt: task for attempt, task in tasks.items() if attempt not in unneeded}
         splits = {
             task.index: AllocatedSplit(
@@ -356,7 +359,7 @@ class Session:
             self._splits = splits
             self._keys |= {task.index: task.key for task in needed.values()}
             self._engine.set_splits(request, splits, self._allocation.expected_byte_count if self._allocation else 0)
-        pending = [attempt for attempt in needed if attempt not in started]
+        pending = [attempt for attempt in needed if attempt not in started and attempt not in reloads]
         if primaries := [attempt for attempt in pending if tasks[attempt].role.is_primary]:
             unstalled = [attempt for attempt in primaries if attempt not in self._stalled]
             if self._primary_number is None:
@@ -370,10 +373,13 @@ class Session:
             if tasks[attempt].role is TaskRole.BACKUP:
                 self._start_part(request, [attempt], is_supplement=True)
 
-    def _list_waiting_preloads(self, request: RoundRequest, tasks: dict[Attempt, Task]) -> list[Attempt]:
+    def _list_waiting_preloads(
+        self, request: RoundRequest, tasks: dict[Attempt, Task], reloads: set[Attempt]
+    ) -> list[Attempt]:
         """A preload would take bandwidth from the splits that the request waits for, so it starts after them."""
         running = self._splits or ()
-        preloads = [a for a, task in tasks.items() if task.role is TaskRole.PRELOAD and task.index not in running]
+        preloads = [attempt for attempt, task in tasks.items() if task.role is TaskRole.PRELOAD or attempt in reloads]
+        preloads = [attempt for attempt in preloads if attempt[0] not in running]
         if not (preloads and request.task):
             return preloads
         unread_indices = self._count_unread_bytes(tasks).keys()
