@@ -26,6 +26,7 @@ def parse_arguments():
     parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
     parser.add_argument("--workers", nargs="+", choices=["shards", "pool"], default=["shards", "pool"])
     parser.add_argument("--ids", action="store_true", help="train id models")
+    parser.add_argument("--models", action="store_true", help="train several models with row filters at once")
     parser.add_argument("--summaries", action="store_true", help="give the workers more rows than fit in memory")
     parser.add_argument(
         "--clusters",
@@ -39,7 +40,7 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids, has_summaries):
+def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids, has_models, has_summaries):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
     episodes = prolong_faults(add_backups(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
@@ -48,6 +49,8 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
     async def run_episodes(trial):
         if has_ids:
             trial.use_ids()
+        elif has_models:
+            trial.use_models()
         elif part_index % 2:
             # Like shards give more determinantal rounds and renewals.
             trial.cluster.snapshots.write_contents(region_count=1)
@@ -91,7 +94,8 @@ def main():
         for index, replica_count, workers in itertools.product(indices, arguments.replicas, arguments.workers):
             directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
             options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters, arguments.ids)
-            directories[executor.submit(run_cluster, directory, *options, arguments.summaries)] = directory
+            future = executor.submit(run_cluster, directory, *options, arguments.models, arguments.summaries)
+            directories[future] = directory
         for scenario, options in () if arguments.only else SCENARIO_OPTIONS.items():
             directory = root / f"seed-{arguments.seed}-{scenario.__name__}"
             directories[executor.submit(run_scenario, directory, scenario, options | {"seed": arguments.seed})] = (

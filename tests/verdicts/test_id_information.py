@@ -41,7 +41,9 @@ def test_renumbered_ids_are_fit_in_a_window(cluster):
     assert run_retrain(cluster, 1, window=2).state == "published"
 
 
-@pytest.mark.xfail(strict=True, reason="the measured loss of a small hour is noisy, and excuses a third of the optimism")
+@pytest.mark.xfail(
+    strict=True, reason="the measured loss of a small hour is noisy, and excuses a third of the optimism"
+)
 def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     write_hour(cluster, 1, generate_columns(1, 3000))
     status, rows = run_retrain(cluster, 1), generate_columns(2)

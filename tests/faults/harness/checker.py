@@ -14,6 +14,7 @@ from tests.faults.harness.history import BACKUP_ROLE, Kind
 from tests.faults.harness.id_checks import ID_GAP_TOLERANCE, compute_id_gap, is_accepted_point, is_sum_of_parts
 from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
+from tests.faults.harness.snapshots import get_hour
 from tests.faults.harness.training_data import compute_gap, find_window
 
 MINIMUM_COVERAGE = 0.9
@@ -49,15 +50,18 @@ def check_history(cluster, final_models, findings):
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
     findings.counts["splits with backups"] += history.count_splits(BACKUP_ROLE)
-    previous, attempts = None, {}
+    _check_channels(entries, findings)
+    previous, previous_by_target, attempts = None, {}, {}
     for version, (entry, *_) in entries.items():
         for site in (sites := entry["model"].get("suspended_sites", [])):
             is_suspended = version in history.suspensions.get(site, ()) or entry["source_version"]
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
-        window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings, sites)
+        settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
+        window = find_window(cluster.snapshots, settings, sites)
+        _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
-        if copies and entry["models"]["default"]["published_version"] == version:
+        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") == "candidate"):
             _check_optimum(entry["model"], copies[0], window, findings)
         if entry["record_digest"] is None:
             continue
@@ -66,16 +70,64 @@ def check_history(cluster, final_models, findings):
         except LookupError as error:
             findings.require(False, "P2", f"version {version}: {error}")
             continue
-        _check_sequence(entries, stored, previous, findings)
+        _check_sequence(entries, stored, previous_by_target.get(_get_target(entry)), history, findings)
+        _check_epoch(stored, previous, findings)
         _check_admission(stored, history, findings)
         _check_hessians(stored.record, cluster.workers, history, findings)
         _check_id_sums(stored, history, findings)
         _check_coverage(stored, window, findings)
         _check_step(stored, entry["model"], findings)
+        findings.counts["interleaved rounds"] += _is_interleaved(entries, stored)
         previous, attempts[version] = stored, stored.parent["attempt"]
+        previous_by_target[_get_target(entry)] = stored
     check_fencing(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
+
+
+def _get_target(entry):
+    return entry["model_name"], entry["is_candidate"]
+
+
+def _is_published(entry):
+    return entry["models"][entry["model_name"]]["published_version"] == entry["version"]
+
+
+def _moves_latest(entry):
+    return not (entry["is_renewal"] or entry["is_candidate"] or _is_checkpoint(entry))
+
+
+def _is_interleaved(entries, stored):
+    """Return whether another model or a candidate has saved a version since the previous round of this retrain."""
+    summary = stored.record["summary"]
+    target, preceding = _get_target(entries[summary["version"]][0]), entries.get(summary["version"] - 1)
+    return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
+
+
+def _check_settings(model, settings, findings):
+    """A version has the settings of its own request, whichever other models shared its read."""
+    expected = {"label": settings.get("label", "label"), "where": settings.get("where")}
+    expected |= {"l2": settings["l2"]} if "l2" in settings else {}
+    expected |= {"feature_names": settings["features"]} if "features" in settings else {}
+    actual = {name: model.get(name) for name in expected}
+    findings.require(actual == expected, "outcome", f"version {model['version']} has {actual}, not {expected}")
+
+
+def _check_channels(entries, findings):
+    """An entry moves only the channels of its own model, and only forward to itself."""
+    channels = defaultdict(lambda: (0, 0))
+    for version, (entry, *_) in entries.items():
+        latest, published = channels[entry["model_name"]]
+        is_publication = entry["source_version"] or (entry["outcome"] or {}).get("state") == "published"
+        channels[entry["model_name"]] = (
+            version if _moves_latest(entry) else latest,
+            version if is_publication else published,
+        )
+        stored = {
+            name: (state["latest_version"], state["published_version"]) for name, state in entry["models"].items()
+        }
+        expected = {name: channels[name] for name in (stored if entry["is_partial"] else channels)}
+        findings.require(stored == expected, "P2", f"version {version} has the channels {stored}, not {expected}")
 
 
 def _is_checkpoint(entry):
@@ -103,12 +155,10 @@ def _check_durability(history, final_models, entries, findings):
 
 def _check_read_order(history, entries, findings):
     """No answer is older than one that any client had received, from any replica, before the request was sent."""
-    published = {
-        version
-        for version, (entry, *_) in entries.items()
-        if entry["models"]["default"]["published_version"] == version
-    }
-    renewals = {version for version, (entry, *_) in entries.items() if entry["is_renewal"]}
+    channels = defaultdict(lambda: [0])
+    for version, (entry, *_) in entries.items():
+        channels[entry["model_name"], Kind.PUBLISHED] += [version] * _is_published(entry)
+        channels[entry["model_name"], Kind.LATEST] += [version] * _moves_latest(entry)
     checkpoints = {version for version, (entry, *_) in entries.items() if _is_checkpoint(entry)}
     found = sorted((item for item in history.operations if item.is_found), key=lambda item: item.end_time)
     end_times = [item.end_time for item in found]
@@ -116,14 +166,12 @@ def _check_read_order(history, entries, findings):
     for item in history.operations:
         findings.counts["reads"] += 1
         floor = highest[bisect.bisect_left(end_times, item.start_time)]
-        if item.kind in (Kind.PUBLISHED, Kind.ACKNOWLEDGEMENT) and item.is_found:
-            findings.require(item.version in published, "P4", f"{item} names a version that is not published")
-        if item.kind is Kind.LATEST and item.is_found:
-            findings.require(item.version not in renewals, "P4", f"{item} names a renewal")
-        if item.kind is Kind.PUBLISHED:
-            floor = entries[floor][0]["models"]["default"]["published_version"] if floor in entries else 0
-        while item.kind is Kind.LATEST and (floor in renewals or floor in checkpoints):
-            floor -= 1
+        if item.kind is not Kind.VERSION:
+            channel = Kind.LATEST if item.kind is Kind.LATEST else Kind.PUBLISHED
+            versions = channels[item.model, channel]
+            is_member = not item.is_found or versions[bisect.bisect_right(versions, item.version) - 1] == item.version
+            findings.require(is_member, "P4", f"{item} names a version that was never its model's {channel} one")
+            floor = versions[bisect.bisect_right(versions, floor) - 1] if floor in entries else floor
         if item.kind is Kind.VERSION and item.version + 1 in checkpoints:
             continue
         if item.kind in (Kind.LATEST, Kind.PUBLISHED) or not item.is_found:
@@ -134,11 +182,33 @@ def _is_partial_publication(entry):
     return bool(entry["outcome"]) and entry["outcome"]["state"] == "published" and entry["model"]["coverage"] < 1
 
 
+def _list_earlier_entries(entries, version):
+    """Yield the earlier entries of the same model, or of its candidates if `version` is one, newest first."""
+    earlier = (entries[number][0] for number in range(version - 1, 0, -1) if number in entries)
+    return (entry for entry in earlier if _get_target(entry) == _get_target(entries[version][0]))
+
+
 def _is_follow_up_start(entries, version):
     """Return whether the round `version` follows a partial publication, or the renewal of one."""
-    previous = entries[version - 1][0]
-    previous = entries[version - 2][0] if previous["is_renewal"] else previous
+    earlier = _list_earlier_entries(entries, version)
+    previous = next(earlier)
+    previous = next(earlier) if previous["is_renewal"] else previous
     return not entries[version][0]["is_renewal"] and _is_partial_publication(previous)
+
+
+def _may_repeat_follow_up(entries, version, history):
+    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled."""
+    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, history.cancelled_ids))
+    served = next(filter(_is_published, _list_earlier_entries(entries, version)), None)
+    return (
+        bool(served)
+        and (served["retrain_id"], _is_partial_publication(served)) == (entry["retrain_id"], True)
+        and any(
+            (item["model"], item["publish"]) == (entry["model_name"], True)
+            and get_hour(item["snapshot"]) > get_hour(entry["model"]["snapshot"])
+            for item in cancelled
+        )
+    )
 
 
 def _check_outcomes(history, entries, findings):
@@ -150,7 +220,12 @@ def _check_outcomes(history, entries, findings):
     for retrain_id, status in history.retrains.items():
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
-        findings.require(status["state"] == "published", "outcome", f"{description}: {status['reason']}")
+        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancelled_ids:
+            findings.counts["cancelled retrains"] += 1
+            findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
+            continue
+        expected_state = "published" if status["publish"] else "candidate"
+        findings.require(status["state"] == expected_state, "outcome", f"{description}: {status['reason']}")
         is_unique = status["version"] in versions[retrain_id] and all(
             _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]
         )
@@ -188,27 +263,34 @@ def check_fencing(history, entries, attempts, findings):
         findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
-def _check_sequence(entries, stored, previous_round, findings):
-    """A round is committed once, and never by a leader whose successor has committed.
+def _check_sequence(entries, stored, previous_round, history, findings):
+    """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
-    sites. Nothing else does here.
+    sites. Nothing else does here, but a follow-up starts again if the retrain that has superseded it is cancelled.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
     is_restarted = is_same_retrain and (
-        version > previous["version"] + 1
+        next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
         or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
+        is_restarted = is_restarted or (is_new_attempt and _may_repeat_follow_up(entries, version, history))
         findings.require(is_new_attempt == is_restarted, "P1", f"version {version} belongs to the wrong attempt")
     expected_number = previous["round_number"] + 1 if is_same_retrain and not is_restarted else 1
     message = f"version {version} commits round {summary['round_number']}, but round {expected_number} is next"
     findings.require(summary["round_number"] == expected_number, "P1", message)
-    if previous:
-        findings.require(summary["epoch"] >= previous["epoch"], "P2", f"version {version} has a superseded epoch")
+
+
+def _check_epoch(stored, previous_round, findings):
+    """A leader commits nothing after its successor has."""
+    if previous_round:
+        summary, previous = stored.record["summary"], previous_round.record["summary"]
+        message = f"version {summary['version']} has a superseded epoch"
+        findings.require(summary["epoch"] >= previous["epoch"], "P2", message)
         findings.counts["leader changes"] += summary["epoch"] != previous["epoch"]
 
 
@@ -317,7 +399,14 @@ def _check_coverage(stored, window, findings):
     findings.require(is_listed, "P1", f"the summary of {label} does not list its contributions")
     findings.counts["rounds with absent shards"] += len(shards) < len(row_counts)
     findings.require(coverage >= MINIMUM_COVERAGE, "P3", f"{label} was committed at coverage {coverage:.4f}")
-    findings.require(math.isclose(coverage, summary["coverage"]), "P3", f"{label} misstates its coverage {coverage}")
+    is_stated = _is_valid_coverage(summary["coverage"], window, row_counts)
+    findings.require(is_stated, "P3", f"{label} misstates its coverage {coverage}")
+
+
+def _is_valid_coverage(stated, window, row_counts):
+    """Without `where`, the bounds are equal. With it, an absent split counts all its rows unless it was once loaded."""
+    lower, upper = window.compute_coverage(row_counts, is_lower_bound=True), window.compute_coverage(row_counts)
+    return stated >= MINIMUM_COVERAGE and math.isclose(stated, min(max(stated, lower), upper))
 
 
 def _check_step(stored, served_model, findings):
@@ -346,9 +435,9 @@ def _check_optimum(model, coefficient_content, window, findings):
     findings.counts["published models with missing shards"] += len(declared) < len(window.files)
     row_counts = window.count_rows((file.age, file.shard, 0, 1) for file in declared)
     coverage = window.compute_coverage(row_counts)
-    is_declared = coverage >= MINIMUM_COVERAGE and math.isclose(coverage, model["coverage"])
+    is_declared = coverage >= MINIMUM_COVERAGE and _is_valid_coverage(model["coverage"], window, row_counts)
     findings.require(is_declared, "P3", f"{label} declares coverage {model['coverage']}, and has {coverage}")
-    row_count = sum(counts.sum() for counts in row_counts.values())
+    row_count = sum(file.is_selected.sum() for file in declared)
     findings.require(model["row_count"] == row_count, "P3", f"{label} misstates its {row_count} rows")
     if coefficient_content is None:
         gap, tolerance = compute_gap(declared, model), GAP_TOLERANCE

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 ANSWERED_ROLE, BACKUP_ROLE, RECALLED_ROLE, PRELOAD_ROLE = 2, 3, 5, 6
 ACCEPTED = "accepted"
+DEFAULT_MODEL = "default"
 TRAFFIC_FILE_NAME = "traffic.pickle"
 
 
@@ -41,6 +42,8 @@ class Operation:
     version: int
     """The version received. If the answer was that none exists above some number, that number."""
     is_found: bool
+    model: str = DEFAULT_MODEL
+    """Whose channel was read."""
 
 
 @dataclass
@@ -51,18 +54,20 @@ class History:
     unexpected_responses: list[str] = field(default_factory=list)
     retrains: dict[str, dict] = field(default_factory=dict)
     """The final status of each retrain, by id."""
-    requested_settings: dict[str, dict] = field(default_factory=dict)
-    """The body of each submitted retrain, by snapshot."""
+    requested_settings: dict[tuple, dict] = field(default_factory=dict)
+    """The body of each submitted retrain, by (model, is_candidate, snapshot)."""
+    cancelled_ids: set[str] = field(default_factory=set)
+    """The retrains for which a cancellation was sent."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
     """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
     request_attempts: dict[tuple, set[int]] = field(default_factory=lambda: defaultdict(set))
     """The attempt numbers of each request's assignments, by tag. A probe for missing data has attempt 0."""
-    layout_ids: dict[tuple, str] = field(default_factory=dict)
-    """By tag."""
+    layout_ids: dict[tuple, tuple] = field(default_factory=dict)
+    """The slot and the layout id, by tag."""
     allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
-    """In the order of arrival, by (receiving worker, layout id)."""
+    """In the order of arrival, by (receiving worker, item of `layout_ids`)."""
     replies: dict[tuple, list[str]] = field(default_factory=lambda: defaultdict(list))
     """`ACCEPTED` or the reason of a rejection, by (receiving worker, tag, part number)."""
     rejection_counts: Counter = field(default_factory=Counter)
@@ -114,13 +119,14 @@ class History:
         return self.replies[worker, tuple(submission["tag"]), part_number]
 
     def record_received(self, node_name, message, assignment):
-        """`assignment` is the last one on the message's connection."""
+        """`assignment` is the last one of the message's slot on its connection."""
+        layout = message.get("slot"), message.get("layout_id")
         if message["type"] == "RoundRequest":
             self.request_attempts[tuple(message["tag"])].add(assignment.get("attempt", 1))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
-            self.layout_ids[tuple(message["tag"])] = message["layout_id"]
+            self.layout_ids[tuple(message["tag"])] = layout
         elif message["type"] == "Allocation" and message["worker"] == node_name:
-            self.allocations[node_name, message["layout_id"]].append(message | {"epoch": assignment.get("epoch")})
+            self.allocations[node_name, layout].append(message | {"epoch": assignment.get("epoch")})
         elif message["type"] == "Rejection":
             self.rejection_counts[message["reason"]] += 1
         if message["type"] in ("Acknowledgement", "Rejection") and message["worker"] == node_name and message["tag"]:

@@ -1,6 +1,7 @@
 """Hourly snapshots with Zipf-sized regional shards, sample weights and an uncentred column."""
 
 import numpy as np
+import pyarrow as pa
 from scipy.special import expit
 
 from tests.support.shards import write_columns
@@ -11,6 +12,14 @@ SHARDS = [f"shard-{index:02}" for index in range(SHARD_COUNT)]
 """They hold 32.2%, 16.1%, 10.7%, 8.1%, ... and 2.7% of the rows."""
 ID_SETTINGS = {"ids": ["ad", "campaign", "page"], "id_l2": 1e-3}
 """With this penalty only the frequent ids have a coarse column."""
+CONVERSION_FILTER, COUNTRY_FILTER = "label = 1", "country IN ('de', 'fr') AND NOT x2 < -1"
+ROW_FILTERS = {
+    CONVERSION_FILTER: lambda frame: frame["label"] == 1,
+    COUNTRY_FILTER: lambda frame: frame["country"].isin(["de", "fr"]) & (frame["x2"] >= -1),
+}
+"""Each `where` of the workload, as a function of a pandas frame."""
+_COUNTRY_SHARES = {2: 0.0, 3: 0.02, SHARD_COUNT - 1: 0.95}
+"""By shard index: the share of its rows in de and fr, which is otherwise 0.15."""
 _LARGEST_ROW_COUNT = 12_000
 _FEATURE_COUNT = 8
 _DISTINCT_HOUR_COUNT = 6
@@ -18,6 +27,10 @@ _DISTINCT_HOUR_COUNT = 6
 
 def get_site(index):
     return f"site-{index % SITE_COUNT}"
+
+
+def get_hour(snapshot):
+    return int(snapshot.removeprefix("hour-"))
 
 
 class Snapshots:
@@ -38,14 +51,15 @@ class Snapshots:
         for root in self._disks:
             root.mkdir(parents=True)
 
-    def write_contents(self, region_count=SITE_COUNT, has_ids=False):
+    def write_contents(self, region_count=SITE_COUNT, has_ids=False, has_models=False):
         """With one region, all shards are samples of one distribution. Call it before the first snapshot."""
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
                 columns = _build_columns(self._seed, hour, index, index % region_count, self.row_factor)
                 ids = _build_id_columns(self._seed, hour, index, columns["label"]) if has_ids else {}
-                write_columns(path, columns | ids)
+                others = _build_model_columns(self._seed, hour, index, columns) if has_models else {}
+                write_columns(path, columns | ids | others)
 
     def create_snapshot(self, unreadable_shards=()):
         """Return the name of a new snapshot, which follows all earlier ones. Only `root` has `unreadable_shards`."""
@@ -65,7 +79,7 @@ class Snapshots:
 
     def get_paths(self, snapshot):
         """Return each shard's file. Snapshots of equal content have equal paths."""
-        hour = int(snapshot.removeprefix("hour-")) % _DISTINCT_HOUR_COUNT
+        hour = get_hour(snapshot) % _DISTINCT_HOUR_COUNT
         return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
 
 
@@ -76,6 +90,18 @@ def _build_id_columns(seed, hour, shard_index, labels):
     ads[:4] = 1000 + shard_index
     pages = (40 * generator.random(len(labels)) ** (2 + labels)).astype(np.int64)
     return {"ad": ads, "campaign": ads // 8, "page": pages}
+
+
+def _build_model_columns(seed, hour, shard_index, columns):
+    """`converted` is null in the rows without a click, and `country` in a tenth of the others than de and fr."""
+    generator, row_count = np.random.default_rng((seed, hour, shard_index, 2)), len(columns["label"])
+    conversions = generator.random(row_count) < expit(0.4 * columns["x1"] - 0.3 * columns["x3"] - 1)
+    share = _COUNTRY_SHARES.get(shard_index, 0.15)
+    shares = [share / 2, share / 2, 0.9 * (1 - share), 0.1 * (1 - share)]
+    return {
+        "converted": pa.array(conversions.astype(np.int8), mask=columns["label"] == 0),
+        "country": pa.array(generator.choice(np.array(["de", "fr", "us", None]), row_count, p=shares), pa.string()),
+    }
 
 
 def _build_columns(seed, hour, shard_index, region_index, row_factor):

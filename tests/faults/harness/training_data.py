@@ -1,14 +1,14 @@
 """The rows that a retrain was asked to train on, read from the Parquet files: their coverage and their optimum."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 
-from tests.faults.harness.snapshots import get_site
-from tests.support.reference import compute_objective, read_dataset, solve_reference
+from tests.faults.harness.snapshots import ROW_FILTERS, get_hour, get_site
+from tests.support.reference import Dataset, compute_objective, read_dataset, solve_reference
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,11 @@ class DataFile:
     shard: str
     path: Path
     decay: float
+    where: str | None = None
+
+    @property
+    def is_selected(self):
+        return _select_rows(self.path, self.where)
 
     @property
     def weights(self):
@@ -39,31 +44,39 @@ class Window:
             rows[len(rows) * part // part_count : len(rows) * (part + 1) // part_count] += 1
         return {file.name: counts[file.age, file.shard] for file in self.files}
 
-    def compute_coverage(self, row_counts):
-        """Return the least of the shares of rows and of sample weight, in the window and in its newest snapshot."""
+    def compute_coverage(self, row_counts, is_lower_bound=False):
+        """Return the least of the shares of selected rows and of their weight, in the window and its newest snapshot.
+
+        With `is_lower_bound`, every row that is not covered counts as selected.
+        """
         shares = []
         for files in (self.files, [file for file in self.files if file.age == 0]):
             is_covered = np.concatenate([row_counts[file.name] > 0 for file in files])
             weights = np.concatenate([file.weights for file in files])
+            is_counted = np.concatenate([file.is_selected for file in files]) | (is_lower_bound & ~is_covered)
+            is_covered, weights = is_covered[is_counted], weights[is_counted]
             shares += [is_covered.mean(), weights[is_covered].sum() / weights.sum()]
         return float(min(shares))
 
 
-def find_window(snapshots, snapshot, requested_settings, suspended_sites=()):
-    settings, files = requested_settings[snapshot], []
+def find_window(snapshots, settings, suspended_sites=()):
+    """`settings` is the body of the retrain's request."""
+    snapshot, files = settings["snapshot"], []
     for age in range(settings.get("window", 1)):
-        name = f"hour-{int(snapshot.removeprefix('hour-')) - age}"
+        name = f"hour-{get_hour(snapshot) - age}"
         decay = 2 ** (-age / settings.get("half_life", np.inf))
         for index, (shard, path) in enumerate(snapshots.get_paths(name).items()):
             if get_site(index) not in suspended_sites:
-                files.append(DataFile(f"{name}/{shard}" if age else shard, age, shard, path, decay))
+                listed_name = f"{name}/{shard}" if age else shard
+                files.append(DataFile(listed_name, age, shard, path, decay, settings.get("where")))
     return Window(files)
 
 
 def compute_gap(files, model):
     """Return the model's relative distance from the optimal objective on `files`, by an independent solver."""
-    sources = tuple((file.path, file.decay) for file in files)
-    dataset, optimum = _solve_optimum(sources, tuple(model["feature_names"]), model["l2"], _list_origins(model))
+    sources = tuple((file.path, file.decay, file.where) for file in files)
+    columns = tuple(model["feature_names"]), model["label"]
+    dataset, optimum = _solve_optimum(sources, *columns, model["l2"], _list_origins(model))
     return compute_objective(dataset, model["l2"], restore_coefficients(model), model["intercept"]) / optimum - 1
 
 
@@ -87,9 +100,18 @@ def _read_weights(path):
 
 
 @cache
-def _solve_optimum(sources, feature_names, l2, origins):
-    weights = np.concatenate([decay * _read_weights(path) for path, decay in sources])
-    dataset = replace(read_dataset([path for path, _ in sources], feature_names), weights=weights)
+def _select_rows(path, where):
+    if where is None:
+        return np.ones(len(_read_weights(path)), bool)
+    return ROW_FILTERS[where](pq.read_table(path).to_pandas()).to_numpy()
+
+
+@cache
+def _solve_optimum(sources, feature_names, label, l2, origins):
+    weights = np.concatenate([decay * _read_weights(path) for path, decay, _ in sources])
+    is_selected = np.concatenate([_select_rows(path, where) for path, _, where in sources])
+    rows = read_dataset([path for path, *_ in sources], feature_names, label=label)
+    dataset = Dataset(rows.features[is_selected], rows.labels[is_selected], weights[is_selected])
     for value_index, indicator_index, origin in origins:
         dataset.features[:, value_index] += origin * dataset.features[:, indicator_index]
     return dataset, compute_objective(dataset, l2, *solve_reference(dataset, l2))

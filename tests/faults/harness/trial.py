@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
@@ -12,7 +13,8 @@ from tests.faults.harness import faults
 from tests.faults.harness.checker import Findings, check_history
 from tests.faults.harness.clients import Clients
 from tests.faults.harness.cluster import open_cluster
-from tests.faults.harness.history import TRAFFIC_FILE_NAME, History
+from tests.faults.harness.concurrent_workload import OTHER_MODELS, retrain_concurrently
+from tests.faults.harness.history import DEFAULT_MODEL, TRAFFIC_FILE_NAME, History
 from tests.faults.harness.schedule import run_episode
 from tests.faults.harness.snapshots import ID_SETTINGS
 from tests.faults.harness.waiting import LivenessError, wait_until
@@ -31,20 +33,28 @@ class Result:
 
 
 class Trial:
-    def __init__(self, cluster, clients):
+    def __init__(self, cluster, clients, seed):
+        self.seed = seed
         self.cluster = cluster
         self.clients = clients
         self.history = cluster.history
         self.injected = []
         self._tasks = []
         self._retraining = None
+        self._retrain_continuously = clients.retrain_continuously
         self._is_stopping = False
 
-    def start_readers(self, replicas=None):
+    def start_readers(self, replicas=None, models=(DEFAULT_MODEL,)):
         for replica in replicas or self.cluster.replicas:
-            self._start_task(self.clients.read_continuously(replica))
-            for channel in ("latest", "published"):
-                self._start_task(self.clients.follow_channel(replica, channel))
+            self._start_task(self.clients.read_continuously(replica, models))
+            for channel, model in itertools.product(("latest", "published"), models):
+                self._start_task(self.clients.follow_channel(replica, channel, model))
+
+    def use_models(self):
+        """Train several models at once. Call it before the first snapshot."""
+        self.cluster.snapshots.write_contents(has_models=True)
+        self.start_readers(models=OTHER_MODELS)
+        self._retrain_continuously = partial(retrain_concurrently, self)
 
     def use_ids(self):
         """Train id models. Call it before the first snapshot."""
@@ -52,7 +62,7 @@ class Trial:
         self.clients.submit_retrain = partial(self.clients.submit_retrain, **ID_SETTINGS)
 
     def start_retrains(self):
-        self._retraining = self._start_task(self.clients.retrain_continuously(lambda: self._is_stopping))
+        self._retraining = self._start_task(self._retrain_continuously(lambda: self._is_stopping))
 
     async def wait_until_healthy(self):
         """Wait until every replica is ready and every worker is connected to the leader."""
@@ -130,7 +140,8 @@ class Trial:
         await wait_until(lambda: not self._retraining or self._retraining.done(), "the last retrain finishes")
         await self.wait_until_healthy()
         for replica in self.cluster.replicas:
-            await self.clients.read_model(replica, "latest")
+            for model in sorted({DEFAULT_MODEL, *(key[0] for key in self.history.requested_settings)}):
+                await self.clients.read_model(replica, "latest", model=model)
         await self.stop_clients()
         return {replica: await self._read_all_models(replica) for replica in self.cluster.replicas}
 
@@ -184,7 +195,7 @@ def run_trial(
             open_cluster(directory, replica_count, seed, install_defect, has_pool, **options) as cluster,
             contextlib.aclosing(Clients(cluster, seed)) as clients,
         ):
-            trial = Trial(cluster, clients)
+            trial = Trial(cluster, clients, seed)
             on_exit.callback(trial.history.save_traffic, directory, final_models)
             try:
                 await trial.wait_until_healthy()

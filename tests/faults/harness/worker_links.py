@@ -116,7 +116,8 @@ class _Link:
         self._write_downstream = write_downstream
         self._upstream, self._downstream = _FrameParser(), _FrameParser()
         self._is_open = True
-        self._assignment = {}
+        self._assignments = defaultdict(dict)
+        """By slot."""
         self._forwarded_byte_count = 0
         """Differs from what the client sent, so the byte counts in the hub's receipts are translated."""
         self._responses = b""
@@ -183,8 +184,8 @@ class _Link:
             if self._is_open:
                 for message in messages:
                     if message["type"] == "Assignment":
-                        self._assignment = message
-                    self._history.record_received(self.source, message, self._assignment)
+                        self._assignments[message["slot"]] = message
+                    self._history.record_received(self.source, message, self._assignments[message.get("slot")])
                 self._write_downstream(frame)
 
 
