@@ -154,10 +154,9 @@ def test_data_that_returns_after_a_partial_follow_up_starts_another(tmp_path, st
 async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(monkeypatch):
     partial = SimpleNamespace(id="partial", requested_at=time.time())
     monkeypatch.setattr(leader, "RETURN_WATCH_SECONDS", 0.01)
-    monkeypatch.setattr(leader, "list_partial_retrains", Mock(return_value=[partial]))
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
     replica = Mock(_runners={}, _use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
-    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock()), 30) == "partial"
+    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock(), partial), 30)
 
 
 async def fail_follow_up(deployment, paths, change_older_snapshot):

@@ -24,7 +24,7 @@ def build_leader(served_coverage=1.0, state=None, coverage=0.0):
     """`state` and `coverage` are those of the running retrain, if there is one."""
     progress = state and SimpleNamespace(state=state, coverage=coverage)
     leader = Mock(peer_count=1)
-    leader.get_live_state.return_value = SimpleNamespace(progress=progress, retrain_id=state and "retrain")
+    leader.get_live_state.return_value = SimpleNamespace(running={"retrain": progress} if state else {})
     leader.term.state.retrains = {"retrain": Mock(**{"request.settings.minimum_coverage": 0.9})}
     leader.term.state.models = {"default": SimpleNamespace(publication=SimpleNamespace(coverage=served_coverage))}
     return leader

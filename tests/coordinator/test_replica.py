@@ -105,7 +105,8 @@ async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start
 
     def build_draft(machine, version):
         commit = build_commit(version, state=RetrainState.PUBLISHED, retrain_id=machine.assignment.retrain_id)
-        return SimpleNamespace(record=commit, encode_record=lambda stores_vectors: commit)
+        draft = SimpleNamespace(record=commit, encode_record=lambda stores_vectors: commit, set_version=lambda _: draft)
+        return draft
 
     monkeypatch.setattr(RetrainMachine, "build_commit", build_draft)
     async with start_replica(snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:

@@ -13,11 +13,12 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness import interrupted_changes, lost_site, membership
+from tests.faults.harness import delayed_models, interrupted_changes, lost_site, membership
 from tests.faults.harness.schedule import add_backups, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 SCENARIO_OPTIONS = membership.SCENARIO_OPTIONS | interrupted_changes.SCENARIO_OPTIONS | lost_site.SCENARIO_OPTIONS
+SCENARIO_OPTIONS |= delayed_models.SCENARIO_OPTIONS
 
 
 def parse_arguments():

@@ -1,5 +1,6 @@
 """From a closed round to the commit that records it."""
 
+import dataclasses
 from dataclasses import dataclass
 from typing import Any
 
@@ -53,6 +54,11 @@ class CommitDraft:
     id_sums: IdSums | None
     vectors: Vectors
     """Those that no earlier round has stored."""
+
+    def set_version(self, version: int) -> "CommitDraft":
+        """Return a copy with that number. Nothing else in a commit depends on it."""
+        model, summary = replace(self.record.model, version=version), replace(self.record.summary, version=version)
+        return dataclasses.replace(self, record=replace(self.record, model=model, summary=summary))
 
     def encode_record(self, stores_vectors: bool = True) -> Commit:
         record, vectors, vector_digests = self.record, dict(self.vectors), self.parent.list_vector_digests()

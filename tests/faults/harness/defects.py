@@ -136,3 +136,14 @@ def _alter_updates(alter_update):
 
 def _round_to_float32(values):
     return values.astype(np.float32).astype(np.float64)
+
+
+def count_unselected_rows():
+    """The coverage is that of all rows, as if `where` selected the same share of each file."""
+    initialize = Coverage.__init__
+
+    def initialize_without_filter(self, table):
+        with patch.object(table, "selected_sizes", table.sizes):
+            initialize(self, table)
+
+    Coverage.__init__ = initialize_without_filter

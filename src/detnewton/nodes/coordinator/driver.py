@@ -20,6 +20,7 @@ from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.retrain.commit import CommitDraft
 from detnewton.retrain.instructions import (
     Allocate,
     Broadcast,
@@ -81,6 +82,7 @@ class MachineDriver:
         self._count_rejection = count_rejection
         self._count_root_bytes = count_root_bytes
         self._events: list[Event] = []
+        self._machine_lock = asyncio.Lock()
         self._suspended_sites: tuple[str, ...] = ()
         """Their workers take no part."""
         self._wakeup = asyncio.Event()
@@ -127,9 +129,17 @@ class MachineDriver:
 
     async def call_machine(self, function: Callable[[RetrainMachine], T]) -> T:
         assert self.machine is not None
-        result = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, function, self.machine)
+        async with self._machine_lock:
+            result = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, function, self.machine)
         self._wakeup.set()
         return result
+
+    async def build_commit(self) -> CommitDraft:
+        """Return the closed round as version 1. Its step takes a thread of its own, so it delays no other machine."""
+        assert self.machine is not None
+        async with self._machine_lock:
+            await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
+            return await run_in_daemon_thread(self.machine.build_commit, 1)
 
     async def refresh_progress(self) -> None:
         """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
@@ -164,8 +174,10 @@ class MachineDriver:
     async def _pass_instructions(self, machine: RetrainMachine) -> None:
         while True:
             self._wakeup.clear()
-            arguments, self._events = (machine, self._events, time.monotonic()), []
-            for instruction in await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._step, *arguments):
+            async with self._machine_lock:
+                arguments, self._events = (machine, self._events, time.monotonic()), []
+                instructions = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._step, *arguments)
+            for instruction in instructions:
                 match instruction:
                     case Allocate(allocations):
                         for count, allocation in enumerate(allocations, 1):

@@ -82,20 +82,21 @@ def _find_successor(
         name: replicas[name].workers for name in names if replicas[name].roots.count(True) >= own.roots.count(True)
     }
     live = leader.get_live_state(includes_workers=False)
-    progress, retrain = (live.progress, term.state.retrains.get(live.retrain_id or "")) if live else (None, None)
-    is_delayed = progress is not None and progress.state is RetrainState.DELAYED
-    if is_delayed and progress and retrain and progress.coverage < retrain.request.settings.minimum_coverage:
-        # Only a leader learns a worker's rows. A replica with enough of them has a worker that this one lacks.
-        candidates = (name for name, workers in peers.items() if workers - own.workers)
-        cause = f"this replica reaches {progress.coverage:.1%} of the rows, and not every worker of "
-        return next((_Successor(name, cause + name) for name in candidates), None)
-    # An advancing retrain may depend on a worker that the peer lacks.
-    peers = {name: workers for name, workers in peers.items() if workers > own.workers or is_delayed or not retrain}
+    running = {key: item for key, item in live.running.items() if key in term.state.retrains} if live else {}
+    delayed = {key: item for key, item in running.items() if item and item.state is RetrainState.DELAYED}
+    if len(delayed) < len(running):  # An advancing retrain may depend on a worker that the peer lacks.
+        peers = {name: workers for name, workers in peers.items() if workers > own.workers}
+    for key, progress in delayed.items():
+        if progress.coverage < term.state.retrains[key].request.settings.minimum_coverage:
+            # Only a leader learns a worker's rows. A replica with enough of them has a worker that this one lacks.
+            candidates = (name for name, workers in peers.items() if workers - own.workers)
+            cause = f"this replica reaches {progress.coverage:.1%} of the rows, and not every worker of "
+            return next((_Successor(name, cause + name) for name in candidates), None)
     name = max(peers, key=lambda name: len(peers[name]), default="")
     if not name or len(peers[name]) <= len(own.workers):
         return None
     cause = f"this replica reaches {len(own.workers)} workers, and {name} reaches {len(peers[name])}"
-    return _Successor(name, cause, is_delayed or _has_partial_model(term))
+    return _Successor(name, cause, bool(delayed) or _has_partial_model(term))
 
 
 def _has_partial_model(term: LeaderTerm) -> bool:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -14,7 +13,7 @@ import msgspec
 
 from detnewton.api import WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_until_first_exit, wait_for_first
+from detnewton.concurrency.tasks import run_until_first_exit, start_task, wait_for_first
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder
@@ -76,6 +75,8 @@ class LiveState(msgspec.Struct, frozen=True, kw_only=True):
     """Every expected worker, if they were requested."""
     schedule_problems: dict[str, str] = {}
     """By model: why its schedule cannot proceed."""
+    commit_delays: dict[str, str] = {}
+    """By retrain id: why its last round fitted on no majority of the disks."""
     is_inferred: bool = False
     """The leader holds its lease but has not answered, so this is what a follower knows."""
 
@@ -107,6 +108,7 @@ class Leader:
         self.decoder = StateDecoder()
         self._commit_problem = ""
         self._commit_problem_time = 0.0
+        self._commit_delays: dict[str, str] = {}
         self._config = config
         self._consensus = consensus
         self._history = history
@@ -151,7 +153,7 @@ class Leader:
         return len(self._consensus.peer_urls)
 
     def get_commit_problem(self) -> str:
-        """Return why this replica resigned or delayed a round, if that was recent and it has saved none since."""
+        """Return why this replica resigned, if that was recent and it has saved no round since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def list_reachable_workers(self) -> frozenset[int]:
@@ -175,6 +177,7 @@ class Leader:
             commit_problem=self.get_commit_problem(),
             workers=self.expected_workers.list_workers(progress) if includes_workers else None,
             schedule_problems=dict(self._schedule_problems),
+            commit_delays=dict(self._commit_delays),
         )
 
     async def run(self, log: VersionLog) -> None:
@@ -228,6 +231,7 @@ class Leader:
             term.end("this replica is no longer the leader")
             self.term = None
             self._drivers.reset()
+            self._commit_delays.clear()
             self.hub.set_preload(None)
             self.hub.clear_references()
 
@@ -255,32 +259,47 @@ class Leader:
                 self.hub.set_preload(
                     Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None
                 )
-            await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot")))
+            await wait_for_first(ended.wait(), _wait_for_change(term, attrgetter("preloaded_snapshot"), snapshot))
 
     async def _watch_partial_retrains(self, term: LeaderTerm) -> None:
+        """Each has a probe of its own, so one whose data stays absent delays no other's follow-up."""
+        probes: dict[asyncio.Task[bool], Retrain] = {}
+
         def list_partials(state: ClusterState) -> list[Retrain]:
             return list_partial_retrains(state, self._config, time.time())
 
-        while True:
-            watches = self._find_returned_data(term), _wait_for_change(term, list_partials)
-            if retrain_id := await run_until_first_exit(*watches):
-                await term.execute_plan(Observations(returned_ids={retrain_id}))
+        async def wait_for_probe() -> None:
+            await (asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED) if probes else asyncio.Future())
 
-    async def _find_returned_data(self, term: LeaderTerm) -> str | None:
-        """Return the id of a partial retrain whose data has returned. The models take turns."""
-        while partials := list_partial_retrains(term.state, self._config, time.time()):
-            for retrain in partials:
+        try:
+            while True:
+                partials = list_partials(term.state)
+                for task in [task for task, retrain in probes.items() if retrain not in partials]:
+                    del probes[task]
+                    task.cancel()
+                added = [retrain for retrain in partials if retrain not in probes.values()]
+                probes |= {start_task(self._find_returned_data(term, retrain)): retrain for retrain in added}
+                await wait_for_first(wait_for_probe(), _wait_for_change(term, list_partials, partials))
+                finished = {task: probes.pop(task) for task in list(probes) if task.done()}
+                if returned_ids := {retrain.id for task, retrain in finished.items() if task.result()}:
+                    await term.execute_plan(Observations(returned_ids=returned_ids))
+        finally:
+            for task in probes:
+                task.cancel()
+
+    async def _find_returned_data(self, term: LeaderTerm, retrain: Retrain) -> bool:
+        """Return whether the data that `retrain` lacks has returned before its deadline."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(retrain.requested_at + self._config.timing.deadline_seconds - time.time()):
                 while retrain.id in self._runners:  # Its renewal has the same id, by which messages are routed.
                     await self._attempt_ends.get_next_change().wait()
-                remaining_seconds = retrain.requested_at + self._config.timing.deadline_seconds - time.time()
-                seconds = min(remaining_seconds, RETURN_WATCH_SECONDS if partials[1:] else math.inf)
-                with suppress(TimeoutError), self._use_driver(retrain) as driver:
-                    async with asyncio.timeout(seconds):
+                while True:
+                    with self._use_driver(retrain) as driver:
                         with suppress(DetnewtonError):
                             if await wait_for_return(term, driver, retrain):
-                                return retrain.id
+                                return True
                         await asyncio.sleep(RETURN_WATCH_SECONDS)  # The cause of the probe's end may pass.
-        return await asyncio.Future[str]()
+        return False
 
     @contextmanager
     def _use_driver(self, retrain: Retrain) -> Iterator[MachineDriver]:
@@ -305,22 +324,24 @@ class Leader:
         except Exception as error:
             await _end_attempt(term, retrain, error)
         finally:
+            if not term.is_running(retrain):
+                self._commit_delays.pop(retrain.id, None)
             if (runner := self._runners.pop(retrain.id, None)) and self.expected_workers:
                 self.expected_workers.record_retrain_end(runner.get_progress())
 
     async def _delay_retrain(self, term: LeaderTerm, retrain: Retrain, error: CommitDelayedError) -> None:
         """`retrain` stays queued, and resumes from its last saved round after the backoff."""
         logger.warning("round not saved", extra={"retrain": retrain.id, "reason": str(error)})
-        self._commit_problem, self._commit_problem_time = str(error), time.monotonic()
+        self._commit_delays[retrain.id] = str(error)
         with suppress(TimeoutError):
             async with asyncio.timeout(FULL_DISK_BACKOFF_SECONDS):
                 while term.is_running(retrain):
                     await term.changes.get_next_change().wait()
-                self._clear_commit_problem()
 
     def _handle_commit(self, commit: Commit) -> None:
         """The reference that a retrain leaves goes out at once, so that the next one need not wait for it."""
         self._clear_commit_problem()
+        self._commit_delays.pop(commit.summary.retrain_id, None)
         if commit.model.converged and (digest := commit.reference_digest) and digest in commit.blobs:
             self.hub.set_reference(digest, commit.blobs[digest])
 
@@ -328,8 +349,7 @@ class Leader:
         self._commit_problem = ""
 
 
-async def _wait_for_change(term: LeaderTerm, get_watched: Callable[[ClusterState], object]) -> None:
-    value = get_watched(term.state)
+async def _wait_for_change(term: LeaderTerm, get_watched: Callable[[ClusterState], object], value: object) -> None:
     while get_watched(term.state) == value:
         await term.changes.get_next_change().wait()
 

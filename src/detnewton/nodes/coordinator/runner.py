@@ -6,7 +6,6 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -275,22 +274,19 @@ class RetrainRunner:
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
-        is_confirmed, draft, seconds = self.is_renewing, None, 0.0
-        needs_check = decision.has_new_rows
+        start_time = time.monotonic()
+        draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
+        is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
         while True:
             async with self._term.lock_writes():
                 version = await self._term.log.get_next_version()
                 if not self._is_current():
                     return False
-                if draft is None or draft.record.model.version != version:
-                    start_time = time.monotonic()
-                    draft = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
-                    seconds = time.monotonic() - start_time
                 if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
                     self._term.requested_ids.remove(self.retrain.id)
                     is_confirmed, needs_check = self.is_renewing, True
                 if is_saved := is_confirmed or draft.record.outcome is None:
-                    await self._save_commit(draft, seconds)
+                    await self._save_commit(draft.set_version(version), seconds)
             if needs_check:
                 needs_check = False
                 files.request_check()  # It overlaps the next rounds. Any earlier, it would delay the next request.

@@ -121,8 +121,8 @@ def _derive_state(replica: Replica, retrain: Retrain, live: LiveState | None) ->
         return RetrainState.DELAYED, "no leader is answering" + (f"; {problem}" if problem else "")
     if retrain.id not in live.running:
         return RetrainState.PENDING if attempt.yielded_at is None else RetrainState.DELAYED, attempt.reason
-    if live.commit_problem:
-        return RetrainState.DELAYED, f"retrying after a failed write: {live.commit_problem}"
+    if problem := live.commit_delays.get(retrain.id, live.commit_problem):
+        return RetrainState.DELAYED, f"retrying after a failed write: {problem}"
     if (progress := live.running[retrain.id]) is None:
         return RetrainState.RUNNING, "waiting for the leader's report" if live.is_inferred else "starting"
     return progress.state, progress.reason

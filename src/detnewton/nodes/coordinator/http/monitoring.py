@@ -82,7 +82,9 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Cluste
 
 
 def _is_commit_delayed(replica: Replica, view: ClusterView) -> bool:
-    """Return whether a failed write of this replica delays the current retrain. The replica may have resigned."""
+    """Return whether a failed write of this replica delays a retrain. The replica may have resigned."""
+    if view.live and view.live.commit_delays and view.health.is_leader:
+        return True
     if view.stored.control is None or view.stored.current is None or not replica.leader.get_commit_problem():
         return False
     return describe_retrain(replica, view.stored.control, view.stored.current, view.live).state == RetrainState.DELAYED
