@@ -74,8 +74,12 @@ class SummarizedRows(SplitRows):
         labels = np.concatenate([block.labels for block in blocks])
         is_held_out = np.concatenate(list(map(expand_held_out_weights, blocks))) > 0
         rates = np.zeros(len(labels))
-        rates[is_held_out] = _choose_rates(np.ones(is_held_out.sum()), labels[is_held_out], share / 2)
-        rates[is_trained] = _choose_rates(scores, labels[is_trained], share / 2)
+        # The rows without weight, such as those that `where` omits, leave their memory to the others.
+        used_share = share * sum(block.row_count for block in blocks) / max((is_trained | is_held_out).sum(), 1)
+        base_share = min(used_share, max(share, MAX_SHARE))  # Beyond it the rates are scaled, which thinning reverses.
+        rates[is_held_out] = _choose_rates(np.ones(is_held_out.sum()), labels[is_held_out], base_share / 2)
+        rates[is_trained] = _choose_rates(scores, labels[is_trained], base_share / 2)
+        rates *= used_share / base_share
         self.class_sums = sum_classes(rows, np.where(is_trained, rates, np.inf))
         self._envelope = _build_envelope(weights, curvatures, leverages, rates[is_trained] / share)
         bounds = np.cumsum([len(block.weights) for block in blocks])
