@@ -98,7 +98,7 @@ class RetrainRunner:
                     if self._error is not None:
                         raise self._error
                     if observations := self._observe_change():
-                        await term.execute_plan(observations)
+                        await term.execute_plan(observations, self.retrain.target)
                         continue
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
@@ -278,7 +278,7 @@ class RetrainRunner:
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
         is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
         while True:
-            async with self._term.lock_writes():
+            async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
                 if not self._is_current():
                     return False
