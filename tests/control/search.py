@@ -6,11 +6,17 @@ from operator import methodcaller as call
 from typing import NamedTuple
 
 from detnewton.formats.reports import RetrainState
+from tests.control.concurrent_world import CANDIDATE_TARGET, DEFAULT_TARGET, OTHER_MODEL, OTHER_TARGET, ConcurrentWorld
 from tests.control.world import InvariantError, World
 
 FINISH = call("finish")
 FIRST_HOUR = [call("submit", "hour-1"), FINISH]
 TWO_HOURS = [*FIRST_HOUR, call("submit", "hour-2"), FINISH]
+THREE_TARGETS = [
+    call("submit", "hour-2"),
+    call("submit", "hour-2", publish=False),
+    call("submit", "hour-2", model=OTHER_MODEL, label="other"),
+]
 BOTH_TIMINGS = [{}, {"is_delayed": True}]
 
 
@@ -19,6 +25,7 @@ class Scenario(NamedTuple):
     actions: list
     """Beside these, any write that has been sent can be delivered again at any step."""
     depth: int
+    world_type: type = World
 
 
 SCENARIOS = {
@@ -128,12 +135,41 @@ SCENARIOS = {
         ],
         4,
     ),
+    "concurrent models": Scenario(
+        [*FIRST_HOUR, *THREE_TARGETS],
+        [
+            *(call("commit_round", target) for target in (DEFAULT_TARGET, CANDIDATE_TARGET, OTHER_TARGET)),
+            *(call("finish_target", target) for target in (DEFAULT_TARGET, CANDIDATE_TARGET, OTHER_TARGET)),
+            call("submit", "hour-1", model=OTHER_MODEL, label="other", allows_older=True),
+            call("cancel_target", OTHER_TARGET),
+            call("delete_other_model"),
+            call("republish", 0),
+            call("write_files", "hour-2"),
+        ],
+        3,
+        ConcurrentWorld,
+    ),
+    "concurrent recoveries": Scenario(
+        [*FIRST_HOUR, *THREE_TARGETS, call("commit_round", OTHER_TARGET), call("take_backup")],
+        [
+            *(call("finish_target", target, coverage=0.95) for target in (DEFAULT_TARGET, OTHER_TARGET)),
+            call("finish_target", DEFAULT_TARGET),
+            call("finish_target", OTHER_TARGET, RetrainState.FAILED),
+            call("commit_round", DEFAULT_TARGET),
+            call("return_data"),
+            call("take_backup"),
+            call("restore_backup"),
+        ],
+        4,
+        ConcurrentWorld,
+    ),
 }
 
 
 def search_scenario(name, extra_depth=0):
     """Return the number of sequences. A failover follows each step. Raise `InvariantError` with one that fails."""
-    scenario, world = SCENARIOS[name], World()
+    scenario = SCENARIOS[name]
+    world = scenario.world_type()
     for action in scenario.prefix:
         assert action(world)
 

@@ -70,6 +70,15 @@ DEFECTS = {
     "a restore accepts earlier writes": (
         lifecycle.restore_cluster, ", minimum_revision=revision", "", "restores", "restore",
     ),
+    "a revert restarts every model": (
+        publication.choose_version, "other.request.model == source.model and ", "", "concurrent models", "isolation",
+    ),
+    "a round restarts every model": (
+        attempts.commit_round, " and other.target == retrain.target", "", "concurrent models", "isolation",
+    ),
+    "a target runs two attempts": (
+        planning._plan_running_attempts, " if retrain.target not in busy_targets", "", "concurrent models", "progress",
+    ),
 }  # fmt: skip
 
 

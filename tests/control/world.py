@@ -244,11 +244,12 @@ class World:
         self.list_unfinished()
         return self.state is not before
 
-    def finish(self, state=RetrainState.PUBLISHED, coverage=1.0):
-        """Let the first running attempt save its last round."""
+    def finish(self, state=RetrainState.PUBLISHED, coverage=1.0, retrain=None):
+        """Let `retrain`, or else the first running one, save its last round."""
         if not (running := self.state.list_running()):
             return False
-        retrain, key = running[0], (running[0].id, running[0].attempt.number)
+        retrain = retrain or running[0]
+        key = retrain.id, retrain.attempt.number
         outcome = Outcome(state=state, reason="", shard_errors={"shard-0": "absent"} if coverage < 1 else {})
         try:
             self.apply(commands.CommitRound(*key, replace(ROUND, version=self.version + 1), outcome, coverage))

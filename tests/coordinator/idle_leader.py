@@ -19,13 +19,20 @@ from tests.support.waiting import wait_until_async
 
 
 @asynccontextmanager
-async def run_leader(config):
-    """Run the replica in this process, and yield its term."""
+async def run_replica(config):
+    """Run the replica in this process, and yield it once it leads."""
     async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
         await replica.history.catch_up(force=False)
         task = tasks.create_task(replica.run())
-        yield await wait_until_async(lambda: replica.leader.term)
+        await wait_until_async(lambda: replica.leader.term)
+        yield replica
         task.cancel()
+
+
+@asynccontextmanager
+async def run_leader(config):
+    async with run_replica(config) as replica:
+        yield replica.leader.term
 
 
 @asynccontextmanager

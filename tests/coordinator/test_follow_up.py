@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from detnewton import Client
 from detnewton.api import Action
 from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.config.deployment import load_config
 from detnewton.control.planning import Observations, list_partial_retrains
 from detnewton.nodes.coordinator import leader, problems
@@ -157,6 +158,19 @@ async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(mon
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
     replica = Mock(_runners={}, _use_driver=contextlib.nullcontext, _config=Mock(timing=Mock(deadline_seconds=600)))
     assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, Mock(), partial), 30)
+
+
+async def test_model_whose_data_stays_absent_delays_no_other_follow_up(monkeypatch):
+    async def find_returned_data(_term, retrain):
+        return retrain.id == "returned" or await asyncio.Future()
+
+    partials = [SimpleNamespace(id="absent"), SimpleNamespace(id="returned")]
+    monkeypatch.setattr(leader, "list_partial_retrains", Mock(return_value=partials))
+    term = Mock(changes=ChangeNotifier(), execute_plan=AsyncMock(side_effect=InterruptedError))
+    with pytest.raises(InterruptedError):
+        watch = leader.Leader._watch_partial_retrains(Mock(_find_returned_data=find_returned_data), term)
+        await asyncio.wait_for(watch, 30)
+    assert term.execute_plan.call_args.args[0].returned_ids == {"returned"}
 
 
 async def fail_follow_up(deployment, paths, change_older_snapshot):

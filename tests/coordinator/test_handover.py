@@ -139,3 +139,14 @@ async def test_probe_fails_an_empty_an_absent_and_a_hung_root(tmp_path, monkeypa
     finally:
         is_released.set()
     assert results == [True, False, False, False] and len(hung_calls) == 1
+
+
+@pytest.mark.parametrize(("peer_workers", "is_expected"), [({1, 2, 3}, True), ({2, 3, 4}, False)])
+def test_any_delayed_retrain_causes_a_handover_that_keeps_the_workers_of_the_others(peer_workers, is_expected):
+    leader = build_leader(state=RetrainState.DELAYED, coverage=0.5)
+    live, retrains = leader.get_live_state(), leader.term.state.retrains
+    live.running = {"first": SimpleNamespace(state=RetrainState.RUNNING, coverage=1.0)} | live.running
+    retrains["first"] = retrains["retrain"]
+    replicas = {"leader": Reachability(frozenset({1, 2})), "peer": Reachability(frozenset(peer_workers))}
+    successor = handover._find_successor("leader", leader, leader.term, replicas)
+    assert bool(successor and successor.is_urgent) == is_expected

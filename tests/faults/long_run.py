@@ -48,10 +48,10 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
 
     async def run_episodes(trial):
-        if has_ids:
+        if has_models:
+            trial.use_models(has_ids)
+        elif has_ids:
             trial.use_ids()
-        elif has_models:
-            trial.use_models()
         elif part_index % 2:
             # Like shards give more determinantal rounds and renewals.
             trial.cluster.snapshots.write_contents(region_count=1)

@@ -36,7 +36,9 @@ def generate_frame(seed, row_count=20_000):
         "score": (generator.random(row_count), "Float64"),
         "is_new": (generator.random(row_count) < 0.5, "boolean"),
     }
-    columns |= {name: pd.Series(v, dtype=kind).mask(generator.random(row_count) < 0.2) for name, (v, kind) in cells.items()}
+    columns |= {
+        name: pd.Series(v, dtype=kind).mask(generator.random(row_count) < 0.2) for name, (v, kind) in cells.items()
+    }
     return pd.DataFrame(columns | {"rank": generator.random(row_count)})
 
 
@@ -52,7 +54,9 @@ def select_rows(frame, where):
 def run_retrains(cluster, snapshot, requests):
     """Submit all `requests` at once, by model name. Return the final statuses."""
     client = cluster.client
-    ids = [client.submit_retrain(snapshot, model=name, **{"features": FEATURES} | item) for name, item in requests.items()]
+    ids = [
+        client.submit_retrain(snapshot, model=name, **{"features": FEATURES} | item) for name, item in requests.items()
+    ]
     return [client.wait_for_retrain(retrain_id, timeout_seconds=180) for retrain_id in ids]
 
 
@@ -122,7 +126,11 @@ def test_gate_judges_only_the_selected_rows(cluster):
 def test_invalid_cells_fail_only_the_model_that_selects_them(cluster):
     frame, (where, other_where) = generate_frame(6), list(FILTERS)[:2]
     indices = select_rows(frame, other_where).index
-    frame.loc[indices[0::3], "x1"], frame.loc[indices[1::3], "x2"], frame.loc[indices[2::3], "label"] = np.nan, np.inf, 7
+    frame.loc[indices[0::3], "x1"], frame.loc[indices[1::3], "x2"], frame.loc[indices[2::3], "label"] = (
+        np.nan,
+        np.inf,
+        7,
+    )
     write_frame(cluster.data_directory / "hour-6", frame)
     requests = {"invalid": {"where": other_where}, "valid": {"where": where}, "unfiltered": {}}
     invalid, valid, unfiltered = run_retrains(cluster, "hour-6", requests)
@@ -137,7 +145,10 @@ def test_id_models_have_only_the_ids_of_their_rows(cluster):
     frame["ad"] = np.random.default_rng(7).integers(30, size=len(frame)) + 20 * frame.country.isin(["de", "fr"])
     write_frame(cluster.data_directory / "hour-7", frame)
     conditions = list(FILTERS)[:2]
-    requests = {f"ids-{index}": {"where": where, "ids": ["ad"], "features": [*FEATURES, "ad"]} for index, where in enumerate(conditions)}
+    requests = {
+        f"ids-{index}": {"where": where, "ids": ["ad"], "features": [*FEATURES, "ad"]}
+        for index, where in enumerate(conditions)
+    }
     for where, status in zip(conditions, run_retrains(cluster, "hour-7", requests), strict=True):
         assert status.state == "published", status.reason
         model, rows = cluster.client.get_model(status.version), select_rows(frame, where)
@@ -148,19 +159,23 @@ def test_id_models_have_only_the_ids_of_their_rows(cluster):
         assert compute_gap(Dataset(features, rows.label.to_numpy()), model.l2, point, model.intercept) <= 1e-6
 
 
+def write_large_hour(directory, seed, row_count=1_000_000):
+    """Return the rows of three filters. The two small sets have other coefficients, and one is in the last file."""
+    generator, frame = np.random.default_rng((seed, 1)), pd.DataFrame(generate_columns(row_count, seed=seed))
+    frame["rank"], frame["position"] = generator.random(row_count, np.float32), np.arange(row_count, 0, -1, np.int32)
+    is_rare = (frame["rank"] < 0.001) | (frame.position < 3000)
+    frame["label"] = np.where(is_rare, generator.random(row_count) < expit(1 - frame.x0), frame.label)
+    write_frame(directory, frame, 16)
+    return {where: frame.query(where) for where in ("rank < 0.001", "rank >= 0.5", "position < 3000")}
+
+
 def test_selective_filters_converge_beyond_memory(tmp_path, start_cluster):
-    """The selected rows have other coefficients than the rest. Those of `last` are read after the memory is full."""
-    row_count, frames = 1_500_000, []
-    for hour in range(2):
-        generator, frame = np.random.default_rng(hour), pd.DataFrame(generate_columns(row_count, seed=hour))
-        frame["rank"], frame["position"] = generator.random((row_count,), np.float32), np.arange(row_count, dtype="i4")
-        masks = {"rank < 0.001": frame["rank"] < 0.001, "rank >= 0.5": frame["rank"] >= 0.5}
-        masks[f"position >= {row_count - 3000}"] = frame.position >= row_count - 3000
-        is_rare = (frame["rank"] < 0.001) | (frame.position >= row_count - 3000)
-        frame["label"] = np.where(is_rare, generator.random(row_count) < expit(1 - frame.x0), frame.label)
-        frames.append((write_frame(tmp_path / f"data/hour-{hour}", frame, 24), masks))
+    hours = [write_large_hour(tmp_path / f"data/hour-{hour}", hour) for hour in range(2)]
     cluster = start_cluster(tmp_path / "data", "--workers=2", "--memory-limit=12MB", replica_count=1)
-    for hour, (frame, masks) in enumerate(frames):
-        statuses = run_retrains(cluster, f"hour-{hour}", {f"model-{i}": {"where": text} for i, text in enumerate(masks)})
-        models = [assert_optimum(cluster, item, frame[mask]) for item, mask in zip(statuses, masks.values(), strict=True)]
-        print([(m.convergence_check, m.round_count, sum(sum(cluster.client.get_round(r.version).read_byte_counts.values()) for r in s.rounds)) for m, s in zip(models, statuses)])
+    [status] = run_retrains(cluster, "hour-0", {"model-0": {"where": "rank < 0.001"}})
+    assert assert_optimum(cluster, status, hours[0]["rank < 0.001"]).convergence_check == "sampled"
+    read_counts = [sum(cluster.client.get_round(item.version).read_byte_counts.values()) for item in status.rounds]
+    assert sum(read_counts[1:]) < 0.1 * read_counts[0]
+    requests = {f"model-{index}": {"where": where} for index, where in enumerate(hours[1])}
+    for status, rows in zip(run_retrains(cluster, "hour-1", requests), hours[1].values(), strict=True):
+        assert_optimum(cluster, status, rows)

@@ -108,7 +108,8 @@ def _check_settings(model, settings, findings):
     """A version has the settings of its own request, whichever other models shared its read."""
     expected = {"label": settings.get("label", "label"), "where": settings.get("where")}
     expected |= {"l2": settings["l2"]} if "l2" in settings else {}
-    expected |= {"feature_names": settings["features"]} if "features" in settings else {}
+    if "features" in settings:
+        expected["feature_names"] = [name for name in settings["features"] if name not in settings.get("ids", ())]
     actual = {name: model.get(name) for name in expected}
     findings.require(actual == expected, "outcome", f"version {model['version']} has {actual}, not {expected}")
 

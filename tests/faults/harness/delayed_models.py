@@ -8,6 +8,7 @@ from tests.faults.harness import faults
 from tests.faults.harness.concurrent_workload import REQUESTS
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.waiting import wait_until
+from tests.support.commands import run_command
 
 
 def install_step_hangs(directory):
@@ -60,7 +61,7 @@ async def hang_step_of_one_model(trial):
 
 
 async def withhold_answers_of_one_model(trial):
-    """Two hours of the others interleave with its rounds, and a new leader resumes it from its last one."""
+    """Two hours of the others interleave with its rounds, and a new leader resumes it. It leaves `backup`."""
     cluster, clients = trial.cluster, trial.clients
     trial.use_models()
 
@@ -76,6 +77,11 @@ async def withhold_answers_of_one_model(trial):
         await run_retrains(trial, snapshot, "default", "europe")
         async with faults.pause_node(cluster, await clients.find_leader()):
             await run_retrains(trial, cluster.snapshots.create_snapshot(), "default", "europe")
+        source = cluster.get_data_directory(await clients.find_leader())
+        arguments = "backup", "--state-directory", source, "--output", cluster.directory / "backup"
+        # The proxies accept only the nodes and the harness, so `backup` cannot confirm that `source` is current.
+        backup = await asyncio.to_thread(run_command, *arguments, "--allow-stale")
+        assert backup.returncode == 0, backup.stderr
     await clients.wait_for_retrain(withheld_ids[0])
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from tests.faults.harness.decoding import decode_plain
 from tests.faults.harness.id_recomputation import decode_sparse, decode_vocabulary
-from tests.support.reference import compute_objective, read_dataset, solve_reference
+from tests.support.reference import Dataset, compute_objective, read_dataset, solve_reference
 
 ID_GAP_TOLERANCE = 1e-6
 _SUM_TOLERANCE = 3 * 2.0**-24
@@ -77,9 +77,12 @@ def _solve_optimum(files, feature_names, field_names, l2, scale):
     """Each id is an indicator column, scaled so that `l2` is its penalty too."""
     paths, weights = [file.path for file in files], np.concatenate([file.weights for file in files])
     dataset, cells = read_dataset(paths, feature_names), read_dataset(paths, field_names).features
+    is_selected = np.concatenate([file.is_selected for file in files])
+    dataset = Dataset(dataset.features[is_selected], dataset.labels[is_selected], weights[is_selected])
+    cells = cells[is_selected]
     ids = [(field, int(value)) for field, column in enumerate(cells.T) for value in np.unique(column)]
     features = np.column_stack([dataset.features, *(scale * (cells[:, field] == value) for field, value in ids)])
-    dataset = replace(dataset, features=features, weights=weights)
+    dataset = replace(dataset, features=features)
     optimum = compute_objective(dataset, l2, *solve_reference(dataset, l2))
     return [(field, _compute_key(value)) for field, value in ids], dataset, optimum
 

@@ -13,7 +13,7 @@ from tests.faults.harness import faults
 from tests.faults.harness.checker import Findings, check_history
 from tests.faults.harness.clients import Clients
 from tests.faults.harness.cluster import open_cluster
-from tests.faults.harness.concurrent_workload import OTHER_MODELS, retrain_concurrently
+from tests.faults.harness.concurrent_workload import ID_REQUESTS, OTHER_MODELS, REQUESTS, retrain_concurrently
 from tests.faults.harness.history import DEFAULT_MODEL, TRAFFIC_FILE_NAME, History
 from tests.faults.harness.schedule import run_episode
 from tests.faults.harness.snapshots import ID_SETTINGS
@@ -50,11 +50,11 @@ class Trial:
             for channel, model in itertools.product(("latest", "published"), models):
                 self._start_task(self.clients.follow_channel(replica, channel, model))
 
-    def use_models(self):
-        """Train several models at once. Call it before the first snapshot."""
-        self.cluster.snapshots.write_contents(has_models=True)
+    def use_models(self, has_ids=False):
+        """Train several models at once, two of them with ids if `has_ids`. Call it before the first snapshot."""
+        self.cluster.snapshots.write_contents(has_ids=has_ids, has_models=True)
         self.start_readers(models=OTHER_MODELS)
-        self._retrain_continuously = partial(retrain_concurrently, self)
+        self._retrain_continuously = partial(retrain_concurrently, self, ID_REQUESTS if has_ids else REQUESTS)
 
     def use_ids(self):
         """Train id models. Call it before the first snapshot."""
