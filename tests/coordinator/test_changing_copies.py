@@ -4,7 +4,6 @@ import contextlib
 import os
 import random
 import shutil
-import subprocess
 import time
 
 import pytest
@@ -12,10 +11,11 @@ import pytest
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from tests.coordinator.test_authority import write_file, write_manifest, write_snapshot
 from tests.support.commands import COMMAND, run_command
+from tests.support.processes import run_process
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
+from tests.support.snapshot_files import write_file, write_manifest, write_snapshot
 from tests.support.waiting import wait_until
 
 FILE_COUNT, ROW_COUNT, RETRAIN_COUNT, FAULT_COUNT = 12, 1000, 3, 10
@@ -108,9 +108,7 @@ class Deployment(contextlib.ExitStack):
         return model
 
     def _start_node(self, role, *arguments):
-        process = self.enter_context(subprocess.Popen([*COMMAND, role, *map(str, (*self._config, *arguments))]))
-        self.callback(process.terminate)
-        return process
+        return self.enter_context(run_process([*COMMAND, role, *self._config, *arguments]))
 
     def _wait_for_workers(self):
         wait_until(

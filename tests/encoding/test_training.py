@@ -1,21 +1,15 @@
 """Training with `missing` and `categorical`, on real processes."""
 
-import contextlib
-import json
 import shlex
 
 import numpy as np
 import pandas as pd
 import pytest
-from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton import Model
-from tests.support.cluster import RunningCluster
+from tests.encoding.training import OPTIONS, compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
 from tests.support.commands import run_command
-from tests.support.reference import compute_model_gap
-
-OPTIONS = {"missing": "indicator", "categorical": ["site", "slot"], "l2": 1e-4}
 
 
 def build_frame(seed, row_count=2000, sites=("news", "007", "a,b")):
@@ -31,51 +25,6 @@ def build_frame(seed, row_count=2000, sites=("news", "007", "a,b")):
     is_missing = generator.random(row_count) < 0.2
     margins = np.where(is_missing, 1, frame["price"]) + (frame["site"] == "news") - 0.5 * frame["slot"]
     return frame.assign(price=frame["price"].mask(is_missing), label=generator.random(row_count) < expit(margins))
-
-
-def write_frames(directory, frames):
-    directory.mkdir(parents=True)
-    for index, frame in enumerate(frames):
-        frame.to_parquet(directory / f"part-{index:02d}.parquet", index=False)
-    (directory / "_SUCCESS").touch()
-
-
-def compute_encoded_gap(model, frames, directory):
-    """Encode `frames` with pandas, from the model's feature names and origins alone."""
-    frame, features = pd.concat(frames, ignore_index=True), {}
-    origins = {column.name: column.origin for column in model.encoding.columns if column.origin}
-    coefficients = dict(zip(model.feature_names, model.coefficients, strict=True))
-    for column, origin in origins.items():
-        coefficients[f"{column}=missing"] -= coefficients[column] * origin
-    model = replace(model, coefficients=list(coefficients.values()))
-    for name in model.feature_names:
-        column, _, suffix = name.partition("=")
-        if suffix == "other":
-            features[name] = 1 - sum(values for key, values in features.items() if key.startswith(f"{column}="))
-        elif suffix.startswith('"'):
-            features[name] = frame[column].astype(str) == json.loads(suffix)
-        else:
-            features[name] = frame[column].isna() if suffix else frame[column].fillna(origins.get(column, 0))
-    pd.DataFrame(features).assign(label=frame["label"]).to_parquet(directory / "encoded.parquet")
-    return compute_model_gap(model, [directory / "encoded.parquet"])
-
-
-@contextlib.contextmanager
-def run_cluster(directory, *options):
-    cluster = RunningCluster(directory / "data", directory / "state", *options, replica_count=1)
-    try:
-        cluster.wait_until_ready()
-        yield cluster
-    finally:
-        cluster.stop()
-
-
-def publish_snapshot(cluster, snapshot, **options):
-    status = cluster.client.wait_for_retrain(
-        cluster.client.submit_retrain(snapshot, **OPTIONS | options), timeout_seconds=60
-    )
-    assert status.state == "published", status.reason
-    return cluster.client.get_model(), status
 
 
 def test_vocabulary_and_indicators_come_from_every_file(tmp_path):
@@ -116,7 +65,7 @@ def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
     hours[0][0].loc[:999, ["site", "label"]] = [(f"rare-{index}", index % 2 > 0) for index in range(1000)]
     for index, frames in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{index}", frames)
-    with run_cluster(tmp_path, "--workers", 2) as cluster:
+    with run_single_replica(tmp_path, "--workers", 2) as cluster:
         first, _ = publish_snapshot(cluster, "hour-0")
         second, status = publish_snapshot(cluster, "hour-1")
         window, _ = publish_snapshot(cluster, "hour-1", window=2)
@@ -136,7 +85,7 @@ def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
 def test_peers_profile_the_splits_of_a_failed_worker(tmp_path, fault):
     frames = [build_frame(index, 30_000, [f"site-{index}"]) for index in range(6)]
     write_frames(tmp_path / "data" / "hour", frames)
-    with run_cluster(tmp_path, "--workers", 3) as cluster:
+    with run_single_replica(tmp_path, "--workers", 3) as cluster:
         name = cluster.read_description()["workers"][0]["name"]
         retrain_id = cluster.client.submit_retrain("hour", **OPTIONS)
         getattr(cluster, fault)(name)
@@ -149,7 +98,7 @@ def test_peers_profile_the_splits_of_a_failed_worker(tmp_path, fault):
 def test_shard_workers_train_without_an_invalid_shard(tmp_path):
     frames = [build_frame(0, 20_000), build_frame(1, 20_000), build_frame(2, 100).assign(age="unknown")]
     write_frames(tmp_path / "data" / "hour", frames)
-    with run_cluster(tmp_path) as cluster:
+    with run_single_replica(tmp_path) as cluster:
         model, status = publish_snapshot(cluster, "hour")
     assert model.missing_shards == ["part-02"]
     assert status.shard_errors["part-02"].endswith("add --categorical site,slot,age")

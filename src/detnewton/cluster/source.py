@@ -12,7 +12,9 @@ from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
+from detnewton.data.partitions import create_partition_filter
 from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
+from detnewton.data.table_logs.roots import find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
@@ -43,9 +45,11 @@ def prepare_source(
 
     Messages name the path and not `location`, which may be a URI with credentials.
     """
-    store, path = resolve_uri(location)
     with translate_path_errors():
+        if table := split_table_uri(location):
+            return Source(*table, find_current_files(location, create_partition_filter(settings)))
         files = find_files(location)
+    store, path = resolve_uri(location)
     name = os.path.basename(path)
     snapshot = name
     if snapshot_pattern is not None:
@@ -77,7 +81,7 @@ def describe_source(root: str, snapshot: str) -> Source:
     """Return a snapshot that is already under a data root."""
     store, path = resolve_uri(root)
     with translate_path_errors():
-        return Source(path if store.is_local else root, snapshot, find_files(get_snapshot_uri(root, snapshot)))
+        return Source(path if store.is_local else root, snapshot, find_current_files(get_snapshot_uri(root, snapshot)))
 
 
 def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:

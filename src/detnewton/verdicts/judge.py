@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import MissingClassError
+from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport, ServedEvaluation
 from detnewton.formats.settings import compute_decay
 from detnewton.id_optimizer.result import FieldFits
@@ -39,6 +40,7 @@ from detnewton.verdicts.default_values import (
     build_profiles,
     check_default_values,
     get_accepted_means,
+    ignore_later_columns,
 )
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.id_information import accept_fields, check_fields, measure_fields
@@ -388,7 +390,7 @@ class _Judge:
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
     ) -> list[FailedCheck]:
         """Add the verdicts of the older snapshots, and return the failed check of the newest, if any."""
-        max_increase, checks = self._settings.gate_max_loss_increase, []
+        max_increase, checks, profiles = self._settings.gate_max_loss_increase, [], ignore_later_columns(profiles)
         check_profiles = partial(check_default_values, served_point=served_point, max_increase=max_increase)
         peer_checks = {} if table else check_against_peers(profiles, accept_profiles, check_profiles)
         for age, item in profiles.items():
@@ -439,7 +441,8 @@ class _Judge:
             self._reject_tie(ages, f"its labels are inverted, compared with those of {names[0]!r}")
         if margin < 0:
             message = f"its labels are inverted, compared with those of {len(ages)} older snapshots"
-            value, baseline = (statistics[age].click_rate for age in (0, ages[0]))
+            sampling_rate = self._settings.negative_sampling_rate
+            value, baseline = (remove_sampling(statistics[age].click_rate, sampling_rate) for age in (0, ages[0]))
             return [FailedCheck(measure=GateMeasure.CLICK_RATE, value=value, baseline=baseline, message=message)]
         for age in ages:
             self._add_verdict(age, "its labels are inverted, compared with those of most snapshots", False)
