@@ -54,7 +54,8 @@ def check_history(cluster, final_models, findings):
     previous, previous_by_target, attempts = None, {}, {}
     for version, (entry, *_) in entries.items():
         for site in (sites := entry["model"].get("suspended_sites", [])):
-            is_suspended = version in history.suspensions.get(site, ()) or entry["source_version"]
+            source = entries[entry["source_version"]][0]["model"] if entry["source_version"] in entries else {}
+            is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
         window = find_window(cluster.snapshots, settings, sites)
@@ -336,7 +337,7 @@ def _matches_table(task, stored):
     def compute_key(file, part, part_count, packed_files):
         files = [
             (path, byte_count, version, change_time_ns, version and fingerprint)
-            for _, _, path, byte_count, _, version, _, change_time_ns, fingerprint in (file, *packed_files)
+            for _, _, path, byte_count, _, version, _, change_time_ns, fingerprint, *_ in (file, *packed_files)
         ]
         snapshot = stored.result["snapshots"][age]
         return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((snapshot, files, part, part_count)))
