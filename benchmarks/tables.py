@@ -5,6 +5,7 @@ Run from the repository root: python -m benchmarks.tables
 
 import argparse
 import json
+import logging
 import tempfile
 import time
 import uuid
@@ -19,7 +20,8 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 
-from benchmarks.training_runs import generate_shards, time_training
+from benchmarks.training_runs import L2, generate_shards, time_command
+from detnewton import Model
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator.discovery import find_newest_snapshot
@@ -48,11 +50,18 @@ def compare_training(directory, arguments):
     convert_to_deltalake(directory / "delta")
     (table := create_iceberg_table(directory, pq.read_schema(paths[0]))).add_files(list(map(str, paths)))
     locations = {"Parquet": paths[0].parent, "Delta": directory / "delta", "Iceberg": table.metadata_location}
+
+    def time_training(location, options):
+        path = directory / "model.json"
+        return time_command("train", location, f"--l2={L2}", "--output", path, *options), Model.load(path)
+
     for options in [], ["--holdout-fraction=0.01"]:
-        runs = [[time_training(item, *options) for item in locations.values()] for _ in range(arguments.repeats + 1)]
-        seconds = np.array([[run.seconds for run in row] for row in runs[1:]])
-        for name, run, column in zip(locations, runs[-1], seconds.T, strict=True):
-            assert options or np.allclose(run.point, runs[0][0].point, atol=1e-3)
+        runs = [[time_training(item, options) for item in locations.values()] for _ in range(arguments.repeats + 1)]
+        seconds = np.array([[run[0] for run in row] for row in runs[1:]])
+        for name, (_, model), column in zip(locations, runs[-1], seconds.T, strict=True):
+            assert model.converged and (
+                options or np.allclose(model.coefficients, runs[0][0][1].coefficients, atol=1e-3)
+            )
             ratio = np.median(column) / np.median(seconds[:, 0])
             print(" ".join(["train", name, *options]), f"{np.sort(column).round(2)} s, ratio {ratio:.2f}", flush=True)
 
@@ -124,6 +133,7 @@ def main():
     for name, default in {"hours": 1000, "files-per-hour": 500, "window": 24}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
+    logging.getLogger("pyiceberg").setLevel(logging.ERROR)  # It warns of each column without statistics.
     for case in arguments.cases:
         with tempfile.TemporaryDirectory() as directory:
             if case == "train":

@@ -78,3 +78,11 @@ def test_splits_partition_the_rows_that_are_not_deleted(tmp_path, part_count):
     spans = (s for part in range(part_count) for s in read_split_spans(table, ["x"], Split(entry, part, part_count)))
     actual = np.concatenate([next(span.read_columns(["x"])) for span in spans])
     np.testing.assert_array_equal(actual, np.delete(np.arange(160_000), deleted))
+
+
+def test_imported_iceberg_files_are_matched_by_the_name_mapping(tmp_path):
+    pq.write_table(rows := create_rows(1, 0), tmp_path / "a.parquet")
+    (table := create_iceberg_table(tmp_path)).add_files([str(tmp_path / "a.parquet")])
+    table.update_schema().rename_column("x", "z").commit()
+    model = train_model(table.metadata_location, features=("z", "y"))
+    assert_optimum(model, rows.rename_columns({"x": "z"}))

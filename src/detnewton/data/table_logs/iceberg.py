@@ -151,10 +151,9 @@ class IcebergLog(TableLog):
 
 
 def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:
-    mapped_fields = {item.field_id: item for item in name_mapping}
+    mapped_fields = {item.field_id: (tuple(item.names), item.fields) for item in name_mapping}
     for field in getattr(parent, "fields", ()):
         if field.initial_default is not None:
             raise InputError(f"column {field.name!r} has an initial-default, which is unsupported")
-        mapped = mapped_fields.get(field.field_id)
-        children = tuple(_map_columns(field.field_type, mapped.fields if mapped else ()))
-        yield MappedColumn(field.name, field.field_id, tuple(mapped.names) if mapped else (), children)
+        names, child_mapping = mapped_fields.get(field.field_id, ((), ()))
+        yield MappedColumn(field.name, field.field_id, names, tuple(_map_columns(field.field_type, child_mapping)))
