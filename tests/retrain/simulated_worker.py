@@ -26,6 +26,7 @@ from detnewton.scheduler.messages import (
     ShardFingerprints,
     SnapshotFingerprints,
     SplitFailure,
+    TaskRole,
 )
 
 FULL_SHARE_BYTES = 3_300_000_000
@@ -79,7 +80,7 @@ class SimulatedWorker:
         """By (snapshot, split), from the oldest to the newest: the file bytes."""
         self._touched_byte_count, self._read_byte_count = 0 if cluster.has_slow_new_pages else math.inf, 0
         self._splits, self._summaries, self._failures, self._parts, self._loaded_shares = {}, {}, {}, {}, {}
-        self._is_working, self._wake_time = False, math.inf
+        self._is_working, self._wake_time, self._answered_indices = False, math.inf, []
 
     def stop(self):
         self.session, self._parts = None, {}
@@ -104,6 +105,7 @@ class SimulatedWorker:
         elif self.session is None:
             return
         elif isinstance(message, Allocation):
+            self._answered_indices = [task.index for task in message.tasks if task.role is TaskRole.ANSWERED]
             self.session.handle_allocation(message)
         elif isinstance(message, Acknowledgement):
             self.session.handle_acknowledgement(message)
@@ -253,7 +255,7 @@ class SimulatedWorker:
         return max(disk * READ_SECONDS, cpu * DECODE_SECONDS * (NEW_PAGE_FACTOR if needs_pages else 1))
 
     def _preload_split(self):
-        """As `SplitPipeline` does, load an allocated split that is in no part, if it fits. Return whether one loads."""
+        """Load an allocated split for which an earlier process has answered, if it fits. Return whether one loads."""
         cluster, name, session = self._cluster, self.spec.name, self.session
 
         def needs_load(key):
@@ -266,7 +268,7 @@ class SimulatedWorker:
             checks = cluster.faults.is_hung, cluster.faults.get_load_failure
             return not any(check(name, file.path, cluster.now) for check in checks for file in key[1].files)
 
-        keys = map(self._get_key, self._splits) if session and self._columns.names else ()
+        keys = (self._get_key(index) for index in self._answered_indices if session and index in self._splits)
         if (key := next(filter(needs_load, keys), None)) is None:
             return False
         seconds = (

@@ -16,7 +16,9 @@ def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_di
     (path,) = write_snapshot(tmp_path, {"part/0.parquet": build_columns()})
     location = create_location(SnapshotSettings(root=str(tmp_path)))
     storage = Storage(location, WorkerIdentity("worker", "site", "part"), "_SUCCESS", is_private=True)
-    assignment = SimpleNamespace(snapshots=snapshots, change_digests=change_digests, needs_feature_names=False)
+    assignment = SimpleNamespace(
+        snapshots=snapshots, change_digests=change_digests, needs_feature_names=False, has_declared_files=False
+    )
     first = storage.list_window(assignment, Listing(location))
     path.unlink()
     if not is_marked:
