@@ -4,7 +4,7 @@ import asyncio
 import concurrent.futures
 import logging
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar
 
@@ -14,7 +14,17 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+CANCELLATION_TIMEOUT_SECONDS = 20.0
+
 _running_tasks: set[asyncio.Task[Any]] = set()
+
+
+async def _cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    """Cancel `tasks` until they end. An exception can replace a cancellation, and a retry loop then continues."""
+    while tasks := [task for task in tasks if not task.done()]:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks, timeout=CANCELLATION_TIMEOUT_SECONDS)
 
 
 @asynccontextmanager
@@ -27,8 +37,7 @@ async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[
     try:
         yield task
     finally:
-        task.cancel()
-        await asyncio.wait([task])
+        await _cancel_tasks([task])
         if not task.cancelled():
             task.result()
 
@@ -75,8 +84,11 @@ async def run_until_first_exit(*coroutines: Coroutine[Any, Any, T]) -> T:
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
-        for task in tasks:
-            task.cancel()
+        try:
+            await _cancel_tasks(tasks)
+        except asyncio.CancelledError:
+            await _cancel_tasks(tasks)
+            raise
         await asyncio.gather(*tasks, return_exceptions=True)
     return next(task for task in tasks if task in done).result()
 

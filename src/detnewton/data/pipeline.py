@@ -703,15 +703,22 @@ class SplitPipeline:
             check_matrix_bytes(cached.key.columns, self.memory_limit)
         with self._condition:
             reads = self._list_unprobed_reads()
-        if has_many_stalls or needs_full_probe(
-            max(byte_count, cached.batch_byte_count), reads, self._cache.memory_limit
-        ):
-            probe_split(source, keys[0].settings, inputs[0], report_progress)
+            byte_count = max(byte_count, cached.batch_byte_count)
+            needs_probe = has_many_stalls or needs_full_probe(byte_count, reads, self._cache.memory_limit)
+            # Other loads have taken its buffers, and `reads` omits them until they have passed their checks too.
+            needs_probe |= load.has_released_parser_bytes
+            if not needs_probe:
+                self._pass_checks(load)
+                return
+        probe_split(source, keys[0].settings, inputs[0], report_progress)
         with self._condition:
-            if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
-                load.get_owner().has_passed_checks = True
-                raise _LoadCancelledError  # `_start_loads` reserves the buffers and the batches.
-            load.has_passed_checks = True
+            self._pass_checks(load)
+
+    def _pass_checks(self, load: _Load) -> None:
+        if load.has_released_parser_bytes or (load.cached.batch_byte_count or 0) > load.parser_byte_count:
+            load.get_owner().has_passed_checks = True
+            raise _LoadCancelledError  # `_start_loads` reserves the buffers and the batches.
+        load.has_passed_checks = True
 
     def _list_unprobed_reads(self) -> list[tuple[int, bool]]:
         """Return the reads for `needs_full_probe`. Chunks count as stalled, because they can fill the whole limit."""
