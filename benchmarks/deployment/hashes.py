@@ -20,7 +20,7 @@ from benchmarks.deployment.snapshots import hash_own_files, write_manifests
 from detnewton.config.deployment import load_config
 
 PORT_OFFSET = 20
-TIMEOUT_SECONDS = 300
+TIMEOUT_SECONDS = 600
 RETRY_SECONDS = 1
 
 
