@@ -746,6 +746,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Tests
 
+- [Shared test code](test-helpers.md)
 - [Tests that changed with the fixes](changed-tests.md)
 - [The fault checker counted a renewal's supplements as senders of Hessians](checker-counts-supplements-in-renewal.md)
 - [A failed fault run discarded its recorded traffic](fault-suite-discards-traffic.md)

@@ -62,6 +62,10 @@ def test_model_finds_the_loss_if_a_replica_rejoins_before_a_removed_member_has_l
     assert "unsafe" in list_violation_kinds("abcd: unlist d, admit c")
 
 
+def test_model_finds_the_loss_if_the_plan_ignores_a_removed_member_that_may_run():
+    assert "unsafe" in list_violation_kinds("abcd: drop d", counts_removed_member=False)
+
+
 @pytest.mark.xfail(strict=True, reason="two logs that precede the fourth promotion are a quorum of three voters")
 def test_no_restart_during_a_change_of_the_replica_set_needs_an_operator():
     _, violations = check_scenario("abc: add d")
