@@ -58,6 +58,9 @@ DEFECTS = {
     "a pause ends no retrain": (
         planning.plan_commands, ", paused_names)", ", ())", "schedules", "schedule",
     ),
+    "a delayed resumption ends a later pause": (
+        schedule.set_schedule_pause, "schedule.pause_revision or revision is not None", "False", "pauses", "schedule",
+    ),
     "a queued retrain is not started": (
         planning._plan_running_attempts, "if item.is_r", "if not item.result and item.is_r", "reverts", "progress",
     ),
@@ -66,6 +69,15 @@ DEFECTS = {
     ),
     "a restore accepts earlier writes": (
         lifecycle.restore_cluster, ", minimum_revision=revision", "", "restores", "restore",
+    ),
+    "a revert restarts every model": (
+        publication.choose_version, "other.request.model == source.model and ", "", "concurrent models", "isolation",
+    ),
+    "a round restarts every model": (
+        attempts.commit_round, " and other.target == retrain.target", "", "concurrent models", "isolation",
+    ),
+    "a target runs two attempts": (
+        planning._plan_running_attempts, " if retrain.target not in busy_targets", "", "concurrent models", "progress",
     ),
 }  # fmt: skip
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from detnewton.control.commands import SubmitRetrain
 from detnewton.control.order import resolve_snapshot
-from detnewton.control.schedule import get_priority
 from detnewton.control.state import TrainingRequest
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
@@ -22,13 +21,20 @@ from tests.support.waiting import wait_until_async
 
 
 @asynccontextmanager
-async def run_leader(config):
-    """Run the replica in this process, and yield its term."""
+async def run_replica(config):
+    """Run the replica in this process, and yield it once it leads."""
     async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
         await replica.history.catch_up(force=False)
         task = tasks.create_task(replica.run())
-        yield await wait_until_async(lambda: replica.leader.term)
+        await wait_until_async(lambda: replica.leader.term)
+        yield replica
         task.cancel()
+
+
+@asynccontextmanager
+async def run_leader(config):
+    async with run_replica(config) as replica:
+        yield replica.leader.term
 
 
 @asynccontextmanager
@@ -40,7 +46,7 @@ async def run_idle_leader(config):
 
 def build_request(state, name, model=DEFAULT_MODEL, publish=True, **settings):
     snapshot, pattern = resolve_snapshot(state.get_model(model), name)
-    fields = {"model": model, "publish": publish, "pattern": pattern, "priority": get_priority(model, publish)}
+    fields = {"model": model, "publish": publish, "pattern": pattern}
     return TrainingRequest(snapshot=snapshot, settings=TrainingSettings(**settings), **fields)
 
 

@@ -12,7 +12,10 @@ from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
+from detnewton.data.partitions import create_partition_filter
 from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
+from detnewton.data.stores import URI_SCHEME
+from detnewton.data.table_logs.roots import find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
@@ -43,9 +46,11 @@ def prepare_source(
 
     Messages name the path and not `location`, which may be a URI with credentials.
     """
-    store, path = resolve_uri(location)
     with translate_path_errors():
+        if table := split_table_uri(location):
+            return Source(*table, find_current_files(location, create_partition_filter(settings)))
         files = find_files(location)
+    store, path = resolve_uri(location)
     name = os.path.basename(path)
     snapshot = name
     if snapshot_pattern is not None:
@@ -75,9 +80,9 @@ def prepare_source(
 
 def describe_source(root: str, snapshot: str) -> Source:
     """Return a snapshot that is already under a data root."""
-    store, path = resolve_uri(root)
     with translate_path_errors():
-        return Source(path if store.is_local else root, snapshot, find_files(get_snapshot_uri(root, snapshot)))
+        files = find_current_files(get_snapshot_uri(root, snapshot))
+    return Source(root if URI_SCHEME.match(root) else resolve_uri(root)[1], snapshot, files)
 
 
 def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:

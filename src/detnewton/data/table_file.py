@@ -68,6 +68,8 @@ class RowSpan:
     """Returns the exact bounds of each decoded batch of a vector's element, which `read_columns` rounds to float64."""
     selection: RowSelection | None = None
     """Set by `select_span`. An invalid cell of an unselected row is replaced instead of refused."""
+    temporal_names: frozenset[str] = frozenset()
+    """The folded names of the partition columns whose text a row filter compares as a time."""
 
     @property
     def is_selected(self) -> np.ndarray | None:
@@ -115,6 +117,14 @@ class TableFile:
     """Of the columns of Spark vectors that are too long to be listed as their elements. Each is an id field."""
     struct_types: dict[str, pa.DataType] = field(default_factory=dict)
     """The columns that `schema` lists as their fields. They can still be read whole."""
+
+    def wrap_spans(
+        self, read_spans: Callable[["TableFile", list[str]], Iterator[RowSpan]], schema: pa.Schema
+    ) -> "TableFile":
+        """Return a table with `schema`, whose spans `read_spans` derives from this one or from its selected rows."""
+        select = self.select_rows
+        select_rows = None if select is None else lambda rows: select(rows).wrap_spans(read_spans, schema)
+        return replace(self, schema=schema, read_spans=partial(read_spans, self), select_rows=select_rows)
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""

@@ -1,5 +1,6 @@
 """From a closed round to the commit that records it."""
 
+import dataclasses
 from dataclasses import dataclass
 from typing import Any
 
@@ -53,6 +54,11 @@ class CommitDraft:
     id_sums: IdSums | None
     vectors: Vectors
     """Those that no earlier round has stored."""
+
+    def set_version(self, version: int) -> "CommitDraft":
+        """Return a copy with that number. Nothing else in a commit depends on it."""
+        model, summary = replace(self.record.model, version=version), replace(self.record.summary, version=version)
+        return dataclasses.replace(self, record=replace(self.record, model=model, summary=summary))
 
     def encode_record(self, stores_vectors: bool = True) -> Commit:
         record, vectors, vector_digests = self.record, dict(self.vectors), self.parent.list_vector_digests()
@@ -127,7 +133,11 @@ class ClosedRound:
         available_vectors = {**parent.vectors, **added_vectors}
         vectors = {digest: available_vectors[digest] for digest in checkpoint.list_vector_digests()}
         if published is None:
-            model = replace(self._build_model(update, version), suspended_sites=list(spec.suspended_sites) or UNSET)
+            model = replace(
+                self._build_model(update, version),
+                suspended_sites=list(spec.suspended_sites) or UNSET,
+                table_version=spec.table_version or UNSET,
+            )
             checkpoint, outcome = self._decide_outcome(update, checkpoint, id_sums, vectors)
             if ids and outcome:
                 model = add_id_coefficients(model, ids, vectors)

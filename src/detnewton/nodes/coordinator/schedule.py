@@ -14,6 +14,7 @@ from detnewton.control.commands import PreloadSnapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.table_logs.roots import detect_table_format
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.discovery import discover_pattern, find_newest_snapshot
@@ -81,7 +82,7 @@ class ScheduleRunner:
             if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
                 listing = await observe_listing(term, due.request)
                 listed = DueListing(due.request.compute_id(), listing, self._discovery, started_at=now)
-                await term.execute_plan(Observations(due_listings={name: listed}))
+                await term.execute_plan(Observations(due_listings={name: listed}), (name, True))
                 if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
                     logger.info("scheduled retrain submitted", extra=fields)
@@ -149,6 +150,11 @@ class ScheduleRunner:
             return
         if self._discovery and snapshot in model.snapshots:
             return
-        check = partial(has_marker, self._location, snapshot, settings.marker)
-        if not settings.marker or await self._marker_timeout.run_call(check, settings.interval_seconds):
+
+        def check_marker() -> bool:
+            """Workers preload only files that they list themselves, which excludes those of a table."""
+            location = self._location
+            return not detect_table_format(location.root) and has_marker(location, snapshot, settings.marker)
+
+        if not settings.marker or await self._marker_timeout.run_call(check_marker, settings.interval_seconds):
             await self._term.execute_command(PreloadSnapshot(snapshot))

@@ -6,7 +6,7 @@ from collections import Counter
 
 from aiohttp import web
 
-from detnewton.api import ErrorCode, SuspendedSites, WorkerList
+from detnewton.api import ErrorCode, ModelList, SuspendedSites, WorkerList
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.errors import ApiError
@@ -22,6 +22,7 @@ from detnewton.nodes.coordinator.status import (
     describe_retrain,
     read_cluster_status,
     read_cluster_view,
+    read_models,
 )
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
@@ -29,6 +30,10 @@ from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, 
 
 async def get_status(call: Call) -> web.Response:
     return create_json_response(await read_cluster_status(call.replica))
+
+
+async def list_models(call: Call) -> web.Response:
+    return create_json_response(ModelList(await read_models(call.replica)))
 
 
 async def forget_workers(call: Call, term: LeaderTerm) -> web.Response:
@@ -82,7 +87,9 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Cluste
 
 
 def _is_commit_delayed(replica: Replica, view: ClusterView) -> bool:
-    """Return whether a failed write of this replica delays the current retrain. The replica may have resigned."""
+    """Return whether a failed write of this replica delays a retrain. The replica may have resigned."""
+    if view.live and view.live.commit_delays and view.health.is_leader:
+        return True
     if view.stored.control is None or view.stored.current is None or not replica.leader.get_commit_problem():
         return False
     return describe_retrain(replica, view.stored.control, view.stored.current, view.live).state == RetrainState.DELAYED
