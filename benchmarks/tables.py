@@ -56,8 +56,11 @@ def compare_training(directory, arguments):
         return time_command("train", location, f"--l2={L2}", "--output", path, *options), Model.load(path)
 
     for options in [], ["--holdout-fraction=0.01"]:
-        runs = [[time_training(item, options) for item in locations.values()] for _ in range(arguments.repeats + 1)]
-        seconds = np.array([[run[0] for run in row] for row in runs[1:]])
+        runs = [
+            [time_training(item, options) for item in locations.values()]
+            for _ in range(arguments.warmups + arguments.repeats)
+        ]
+        seconds = np.array([[run[0] for run in row] for row in runs[arguments.warmups :]])
         for name, (_, model), column in zip(locations, runs[-1], seconds.T, strict=True):
             assert model.converged and (
                 options or np.allclose(model.coefficients, runs[0][0][1].coefficients, atol=1e-3)
@@ -97,21 +100,27 @@ def write_delta_log(directory, hour_count, file_count):
 
 
 def write_iceberg_log(directory, hour_count, file_count):
-    """Each hour has a manifest. Only the last two have column statistics, which take long to write."""
+    """Each of the last two hours has a manifest, and each earlier day, as after a merge.
+
+    Only those two have column statistics, which take long to write.
+    """
     with (table := create_iceberg_table(directory, SCHEMA)).update_spec() as update:
         update.add_identity("dt").add_identity("hour")
     fields = {"content": DataFileContent.DATA, "file_format": FileFormat.PARQUET}
     fields |= {"record_count": 10**6, "file_size_in_bytes": 10**8}
+    files = []
     for version, (values, paths) in enumerate(iterate_hours(hour_count, file_count), 1):
         if version >= hour_count - 1:
             fields |= dict.fromkeys(["lower_bounds", "upper_bounds"], dict.fromkeys(range(1, 33), bytes(4)))
             fields |= dict.fromkeys(
                 ["column_sizes", "value_counts", "null_value_counts"], dict.fromkeys(range(1, 33), 9)
             )
-        with table.transaction() as transaction, transaction.update_snapshot().fast_append() as snapshot:
-            for path in paths:
-                file = DataFile.from_args(file_path=f"{directory}/{path}", partition=Record(*values.values()), **fields)
-                snapshot.append_data_file(file)
+        partition = Record(*values.values())
+        files += [DataFile.from_args(file_path=f"{directory}/{path}", partition=partition, **fields) for path in paths]
+        if version % 24 == 12 or version >= hour_count - 2:
+            with table.transaction() as transaction, transaction.update_snapshot().fast_append() as snapshot:
+                while files:
+                    snapshot.append_data_file(files.pop())
         if version >= hour_count - 1:
             yield table.metadata_location
 
@@ -128,7 +137,7 @@ def time_planning(root, file_count, window):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", default=["train", "delta", "iceberg"])
-    for name, default in {"rows": 8_000_000, "features": 100, "shards": 32, "repeats": 5}.items():
+    for name, default in {"rows": 8_000_000, "features": 100, "shards": 32, "repeats": 5, "warmups": 1}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in {"hours": 1000, "files-per-hour": 500, "window": 24}.items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -70,7 +70,7 @@ ARGUMENTS = {
     "stragglers": "--scenarios undisturbed --workers 2",
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
     "summary_reads": "--rows 100000 --features 3 --workers 2 --threads 1",
-    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --hours 3 --files-per-hour 2 --window 2",
+    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --warmups 0 --hours 3 --files-per-hour 2 --window 2",
     "warm_worker": "--rows 20000 --features 3 --threads 1",
     "wide_area_faults": "--trials 1 --node relay",
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",

@@ -5,6 +5,7 @@ import string
 import struct
 import uuid
 import zlib
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -16,6 +17,7 @@ from deltalake import DeltaTable, write_deltalake
 from moto.server import ThreadedMotoServer
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
+from pyiceberg.types import StringType
 from pyroaring import BitMap64
 
 from detnewton.data.deleted_rows import encode_deleted_rows
@@ -24,6 +26,7 @@ from detnewton.data.table_logs.delta_actions import _recent_versions
 from detnewton.data.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.settings import TrainingSettings
+from detnewton.nodes.coordinator.table_window import iterate_partitions
 from tests.support.emulators import run_azure_emulator
 from tests.support.object_store import BUCKET, HOST, create_client, format_uri
 from tests.support.tables import (
@@ -212,3 +215,19 @@ def test_where_selects_the_partitions_of_both_formats(tmp_path):
     original = list_files(root, "all", where="hour = 2")
     append_hours(tmp_path / "table", [3])
     assert list_files(root, "all", where="hour = 2").digest == original.digest
+
+
+@pytest.mark.parametrize("day_format", ["%Y-%m-%d", "%d-%m-%Y"])
+def test_iceberg_partitions_are_ordered_across_overlapping_manifests(tmp_path, day_format):
+    table, pattern = create_iceberg_table(tmp_path), f"dt={day_format}/hour=%H"
+    table.update_schema().add_column("dt", StringType()).commit()
+    table.update_spec().add_identity("dt").commit()
+    times = [datetime(2027, 1, 30, tzinfo=UTC) + timedelta(hours=9 * index) for index in range(10)]
+    for indexes in [0, 9], [1, 2, 6], [7], [3, 8], [4, 5, 6]:
+        rows = [
+            {"x": 0.0, "y": 0.0, "label": 0, "hour": times[i].hour, "dt": f"{times[i]:{day_format}}"} for i in indexes
+        ]
+        table.append(pa.Table.from_pylist(rows))
+    names = [name for name, _ in iterate_partitions(open_table_log(table.metadata_location), pattern)]
+    assert names == [f"{time:{pattern}}" for time in reversed(times)]
+    assert [list_files(table.metadata_location, name).file_count for name in names] == [1, 1, 1, 2, *[1] * 6]

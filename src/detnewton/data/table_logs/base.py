@@ -60,8 +60,8 @@ class TableLog(ABC):
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]: ...
 
     @abstractmethod
-    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
-        """Return the values of `key` in the selected partitions that have files."""
+    def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
+        """Yield the values of `keys` in the partitions that have files. A later batch has lower values of the first."""
 
     @abstractmethod
     def list_original_paths(self, selection: PartitionSelection) -> set[str]:

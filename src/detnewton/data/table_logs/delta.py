@@ -73,9 +73,9 @@ class DeltaLog(TableLog):
             )
         return files
 
-    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
-        texts = self._select_files(selection)[f"partition.{key}"].unique().to_pylist()
-        return {self._parse_value(key, text) for text in texts}
+    def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
+        rows = self._files.group_by([f"partition.{key}" for key in keys]).aggregate([]).to_pylist()
+        yield {tuple(self._parse_value(key, row[f"partition.{key}"]) for key in keys) for row in rows}
 
     def list_original_paths(self, selection: PartitionSelection) -> set[str]:
         files = self._select_files(selection).to_pylist()

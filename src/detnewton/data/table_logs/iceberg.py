@@ -1,8 +1,9 @@
 """Apache Iceberg tables, through `pyiceberg`."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from pyiceberg.catalog import load_catalog
@@ -21,6 +22,25 @@ from detnewton.data.stores import resolve_uri
 from detnewton.data.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
+
+_EntryGroups = dict[tuple[tuple[str, PartitionValue], ...], list[ManifestEntry]]
+"""A manifest's entries, by their partition values."""
+
+
+class _Manifest(NamedTuple):
+    file: ManifestFile
+    bounds: dict[str, tuple[Any, ...]]
+    """The lowest and the highest value of each partition key that has no null."""
+    constants: Partition
+
+    def overlaps(self, texts: Partition) -> bool:
+        for key in texts.keys() & self.bounds.keys():
+            (lower, upper), text = self.bounds[key], texts[key]
+            if type(lower) is int and str(text).isdecimal() and not lower <= int(str(text)) <= upper:
+                return False
+            if isinstance(lower, str) and isinstance(text, str) and lower != upper and not lower <= text <= upper:
+                return False
+        return True
 
 
 def load_table(root: str) -> Table:
@@ -47,7 +67,8 @@ class IcebergLog(TableLog):
         self._temporal_keys = tuple(
             field.name for field in self._schema.fields if str(field.field_type).startswith(("date", "timestamp"))
         )
-        self._manifests: dict[int, list[ManifestFile]] = {}
+        self._manifests: dict[int, list[_Manifest]] = {}
+        self._entries: dict[str, _EntryGroups] = {}
 
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
@@ -73,15 +94,22 @@ class IcebergLog(TableLog):
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
         return files
 
-    def list_values(self, key: str, selection: PartitionSelection) -> set[PartitionValue]:
-        values: set[PartitionValue] = set()
-        for manifest, constants in self._select_manifests(self._snapshot, selection):
-            if constants.keys() >= {key, *selection.values}:
-                values.add(constants[key])
-            else:
-                entries = self._read_entries(manifest, selection)
-                values.update(self._get_partition(entry.data_file).get(key) for entry in entries)
-        return values
+    def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
+        """A manifest that spans several partitions is read only when the caller has reached its upper bound."""
+        groups: dict[Any, list[_Manifest]] = defaultdict(list)
+        for manifest in self._list_manifests(self._snapshot):
+            groups[manifest.bounds.get(keys[0], (None, None))[1]].append(manifest)
+        pending: set[tuple[Any, ...]] = set()
+        for upper in [None, *sorted(groups.keys() - {None}, reverse=True)]:
+            batch = {values for values in pending if upper is not None and values[0] > upper}
+            yield batch
+            pending -= batch
+            for manifest in groups[upper]:
+                partitions = [manifest.constants]
+                if not manifest.constants.keys() >= set(keys):
+                    partitions = [dict(items) for items in self._read_entries(manifest.file)]
+                pending.update(tuple(map(item.get, keys)) for item in partitions if item.get(keys[0]) is not None)
+        yield pending
 
     def list_original_paths(self, selection: PartitionSelection) -> set[str]:
         def list_paths(snapshot: Snapshot | None) -> dict[str, int | None]:
@@ -98,43 +126,43 @@ class IcebergLog(TableLog):
         return set(paths)
 
     def _list_entries(self, snapshot: Snapshot | None, selection: PartitionSelection) -> list[ManifestEntry]:
-        manifests = self._select_manifests(snapshot, selection)
-        return [entry for manifest, _ in manifests for entry in self._read_entries(manifest, selection)]
-
-    def _read_entries(self, manifest: ManifestFile, selection: PartitionSelection) -> list[ManifestEntry]:
-        entries = manifest.fetch_manifest_entry(self._table.io)
         return [
             entry
+            for manifest in self._list_manifests(snapshot)
+            if manifest.overlaps(selection.values) and selection.may_contain(manifest.constants, self._temporal_keys)
+            for items, entries in self._read_entries(manifest.file).items()
+            if selection.may_contain(dict(items), self._temporal_keys)
             for entry in entries
-            if selection.may_contain(self._get_partition(entry.data_file), self._temporal_keys)
         ]
 
-    def _select_manifests(
-        self, snapshot: Snapshot | None, selection: PartitionSelection
-    ) -> Iterator[tuple[ManifestFile, Partition]]:
-        """Yield each manifest that may have selected files, with the partition values that all its files share."""
+    def _read_entries(self, manifest: ManifestFile) -> _EntryGroups:
+        if (groups := self._entries.get(manifest.manifest_path)) is None:
+            groups = defaultdict(list)
+            for entry in manifest.fetch_manifest_entry(self._table.io):
+                groups[tuple(self._get_partition(entry.data_file).items())].append(entry)
+            self._entries[manifest.manifest_path] = groups
+        return groups
+
+    def _list_manifests(self, snapshot: Snapshot | None) -> list[_Manifest]:
         if snapshot is None:
-            return
+            return []
         if snapshot.snapshot_id not in self._manifests:
-            self._manifests[snapshot.snapshot_id] = snapshot.manifests(self._table.io)
-        for manifest in self._manifests[snapshot.snapshot_id]:
-            constants, is_selected = {}, manifest.has_added_files() or manifest.has_existing_files()
-            fields = self._specs[manifest.partition_spec_id].fields
-            for field, summary in zip(fields, manifest.partitions or (), strict=False):
-                if summary.contains_null or summary.contains_nan or not (summary.lower_bound and summary.upper_bound):
-                    continue
+            files = (
+                file
+                for file in snapshot.manifests(self._table.io)
+                if file.has_added_files() or file.has_existing_files()
+            )
+            self._manifests[snapshot.snapshot_id] = list(map(self._decode_bounds, files))
+        return self._manifests[snapshot.snapshot_id]
+
+    def _decode_bounds(self, file: ManifestFile) -> _Manifest:
+        bounds = {}
+        for field, summary in zip(self._specs[file.partition_spec_id].fields, file.partitions or (), strict=False):
+            if not (summary.contains_null or summary.contains_nan) and summary.lower_bound and summary.upper_bound:
                 data_type: Any = field.transform.result_type(self._schema.find_type(field.source_id))
-                bounds = summary.lower_bound, summary.upper_bound
-                lower, upper = (self._convert_value(field, from_bytes(data_type, bound)) for bound in bounds)
-                if lower == upper:
-                    constants[field.name] = lower
-                elif isinstance(text := selection.values.get(field.name), str):
-                    if isinstance(lower, str) and isinstance(upper, str):
-                        is_selected &= lower <= text <= upper
-                    elif isinstance(lower, int) and isinstance(upper, int) and text.isdecimal():
-                        is_selected &= lower <= int(text) <= upper
-            if is_selected and selection.may_contain(constants, self._temporal_keys):
-                yield manifest, constants
+                pair = summary.lower_bound, summary.upper_bound
+                bounds[field.name] = tuple(self._convert_value(field, from_bytes(data_type, bound)) for bound in pair)
+        return _Manifest(file, bounds, {key: lower for key, (lower, upper) in bounds.items() if lower == upper})
 
     def _get_partition(self, file: DataFile) -> Partition:
         return {

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
 from detnewton.data.snapshots import list_snapshots
-from detnewton.data.table_logs.roots import detect_table_format
+from detnewton.data.table_logs.roots import open_table_log
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.listing import SLOW_LISTING_SECONDS
 
@@ -45,7 +45,7 @@ class RootProbe:
     async def _list_root(self, root: str) -> None:
         """A slow listing fails even if it returns, so that a storage that is slow for all favours no replica."""
         try:
-            names = await run_in_daemon_thread(lambda: detect_table_format(root) or list_snapshots(root))
+            names = await run_in_daemon_thread(lambda: open_table_log(root) or list_snapshots(root))
             result = bool(names) and time.monotonic() < self._listings[root][1] + SLOW_LISTING_SECONDS
         except DetnewtonError:
             result = False

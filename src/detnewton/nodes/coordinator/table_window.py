@@ -1,39 +1,52 @@
 """The snapshots of a table: its partitions at one version, and the evidence that one is complete. All calls block."""
 
+import re
 from collections.abc import Iterator
+from functools import cache
 from urllib.parse import quote
 
 from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, has_marker
 from detnewton.data.partitions import create_partition_filter
-from detnewton.data.table_logs.base import WHOLE_TABLE, TableLog, translate_log_errors
+from detnewton.data.table_logs.base import TableLog, translate_log_errors
 from detnewton.data.table_logs.roots import build_table_entries, is_metadata_uri
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern, parse_logical_time
-from detnewton.formats.splits import ShardExpectation, SplitSize
+from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshots import FileListing, IncompleteSnapshotError, Snapshot
 
 
 def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
     """Yield the name and the logical time of each partition that matches `pattern`, newest first."""
-    names = [""]
-    for prefix in list_prefix_patterns(pattern):
-        if (key := prefix.rpartition("/")[2].partition("=")[0]) not in log.partition_keys:
-            raise InputError(f"snapshot_pattern {pattern!r} must consist of the partition keys {log.partition_keys}")
-        parents, names = names, []
-        for parent in parents:
-            with translate_log_errors():
-                values = log.list_values(key, log.parse_snapshot(parent or WHOLE_TABLE))
-            for value in values - {None}:
-                texts = [quote(str(value), " :+")]
-                if type(value) is int:
-                    texts.insert(prefix.endswith("%N"), f"{value:02d}")
-                candidates = (f"{parent}/{key}={text}".lstrip("/") for text in texts)
-                names += [name for name in candidates if matches_pattern(prefix, name)][:1]
-    times = {name: time for name in names if (time := parse_logical_time(pattern, name)) is not None}
-    yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
+    prefixes = list_prefix_patterns(pattern)
+    keys = [prefix.rpartition("/")[2].partition("=")[0] for prefix in prefixes]
+    if not set(keys) <= set(log.partition_keys):
+        raise InputError(f"snapshot_pattern {pattern!r} must consist of the partition keys {log.partition_keys}")
+
+    @cache
+    def format_name(values: tuple[PartitionValue, ...]) -> str | None:
+        """Return None unless the pattern matches. An integer has two digits where the pattern accepts that."""
+        index, value = len(values) - 1, values[-1]
+        if value is None or (parent := format_name(values[:-1]) if index else "") is None:
+            return None
+        texts = [quote(str(value), " :+")]
+        if type(value) is int:
+            texts.insert(prefixes[index].endswith("%N"), f"{value:02d}")
+        candidates = (f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts)
+        return next((name for name in candidates if matches_pattern(prefixes[index], name)), None)
+
+    directives = "".join(re.findall("%(.)", prefixes[0])).replace("F", "Ymd")
+    with translate_log_errors():
+        batches = log.iterate_value_batches(keys)
+        is_chronological = directives and "YmdHMS".startswith(
+            directives
+        )  # The first key's values then sort as its times.
+        for batch in batches if is_chronological else [set().union(*batches)]:
+            names = filter(None, map(format_name, batch))
+            times = {name: time for name in names if (time := parse_logical_time(pattern, name)) is not None}
+            yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
 
 
 def has_partition_marker(location: DataLocation, name: str, marker: str) -> bool:
