@@ -73,6 +73,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A pattern gives each snapshot name one logical time](snapshot-patterns.md)
 - [One authority for each shard's files](shard-registrations.md)
 - [Metadata that lists a directory's current files](table-metadata.md)
+- [Reading Delta Lake and Iceberg tables](table-logs.md)
 - [S3 settings come from the AWS SDK's configuration](s3-settings.md)
 - [An unproven point and paired backslashes need an option](csv-ambiguities.md)
 - [Verifying while loading](verify-while-loading.md)

@@ -6,6 +6,9 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from detnewton.cluster.training import open_trainer
+from detnewton.data.holdout import select_key_columns
+from detnewton.data.table_logs.roots import find_current_files
+from detnewton.data.tables import open_table
 from detnewton.formats.settings import TrainingSettings
 from tests.support.tables import L2, create_rows
 
@@ -41,3 +44,9 @@ def test_repeated_rows_are_sampled_independently(tmp_path):
     held_out = train_with_holdout(tmp_path / "table", 1).held_out
     assert 800 < held_out.row_count < 1000
     assert held_out.click_rate == pytest.approx(0.5, abs=0.06)
+
+
+@pytest.mark.xfail(strict=True, reason="rows that repeat are held out by their file and index")
+def test_repeated_rows_have_keys(tmp_path):
+    write_deltalake(tmp_path, pa.table({"x": np.arange(1000) % 2}))
+    assert select_key_columns(open_table(find_current_files(str(tmp_path))[0], TrainingSettings()))

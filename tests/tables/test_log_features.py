@@ -24,7 +24,7 @@ from detnewton.data.deleted_rows import encode_deleted_rows
 from detnewton.data.partitions import create_partition_filter
 from detnewton.data.table_logs.delta_actions import _recent_versions
 from detnewton.data.table_logs.roots import find_current_files, open_table_log
-from detnewton.errors import InputError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
 from detnewton.nodes.coordinator.table_window import iterate_partitions
 from tests.support.emulators import run_azure_emulator
@@ -231,3 +231,11 @@ def test_iceberg_partitions_are_ordered_across_overlapping_manifests(tmp_path, d
     names = [name for name, _ in iterate_partitions(open_table_log(table.metadata_location), pattern)]
     assert names == [f"{time:{pattern}}" for time in reversed(times)]
     assert [list_files(table.metadata_location, name).file_count for name in names] == [1, 1, 1, 2, *[1] * 6]
+
+
+def test_an_unknown_delta_reader_feature_is_named(tmp_path):
+    write_delta_table(path := tmp_path / "table", {})
+    features = dict.fromkeys(["readerFeatures", "writerFeatures"], ("futureFeature",))
+    write_second_commit(path, {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}})
+    with pytest.raises(DetnewtonError, match="futureFeature"):
+        list_files(path, "hour=1")

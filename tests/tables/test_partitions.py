@@ -121,3 +121,10 @@ def test_keys_are_features_in_training_and_scoring(tmp_path, is_table):
     assert json.loads(result.stdout)["log_loss"] == pytest.approx(expected)
     with pytest.raises(InputError, match=r"day.*2027-01-0"):
         train_model(path, features=("x", "day"))
+
+
+@pytest.mark.xfail(strict=True, reason="evaluate opens the partitions that where excludes")
+def test_evaluate_skips_directories(tmp_path):
+    write_snapshot(tmp_path / "data")
+    train_model(tmp_path / "data", where="device = 1").save(tmp_path / "model.json")
+    assert run_command("evaluate", tmp_path / "model.json", tmp_path / "data").returncode == 0
