@@ -9,11 +9,13 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.split_rows import SegmentColumn, build_split_rows
 from detnewton.optimizer.loss_sums import LossField, combine_losses
 from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.request import build_task
 from detnewton.optimizer.segment_sums import sum_named_segments
 from detnewton.optimizer.snapshot_sums import SnapshotQuery
 from detnewton.optimizer.summaries import sampling_error
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import SummarizedRows
+from detnewton.optimizer.task import RowSource
 from tests.optimizer.datasets import assert_optimal, generate_hour, generate_rows, split_rows
 from tests.optimizer.driver import Driver
 from tests.optimizer.summarizing_workers import SummarizingWorkers, list_checks
@@ -103,6 +105,16 @@ def test_small_sample_needs_no_more_reads_than_streaming(layout):
         result, streamed = driver.run_retrain(shards), streaming_driver.run_retrain(shards)
         assert 1 < result.read_count <= len(streamed.rounds) + bool(streamed.renewal)
         assert_optimal(result, shards)
+
+
+def test_round_on_summaries_takes_no_step_of_rounding_errors():
+    """The error of replaying such a step grows as the gap falls, and reaches 1e-9 at a gap of about 1e-18."""
+    shards = split_rows(*generate_rows(80_000, 3, seed=0), 4)
+    result = Driver(memory_share=0.1).run_retrain(shards)
+    updates = [item.update for item in result.rounds if build_task(item.state).row_source is RowSource.SUMMARIES]
+    assert [item.step.decision.length for item in updates if item.gap_estimate < 1e-13] == [0]
+    assert result.read_count == 2
+    assert_optimal(result, shards)
 
 
 def run_gated_retrain(features, labels, shard_count, memory_share, score_ages=(0,)):

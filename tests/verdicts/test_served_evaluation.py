@@ -111,6 +111,20 @@ def test_summaries_give_estimates_without_another_read(start_cluster, tmp_path):
     assert count_read_bytes(cluster.client, status) < 1.5 * file_bytes
 
 
+def test_pilot_keeps_the_ids_of_the_model_in_service(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--workers=1", "--memory-limit=12MB", replica_count=1)
+    for hour, row_count in enumerate([5000, 600_000]):
+        features, labels = generate_rows(row_count, 1, seed=hour, intercept=-1)
+        write_hour(cluster, hour, columns := {"x": features[:, 0], "ad": np.arange(row_count) % 5, "label": labels})
+    model = cluster.client.get_model(retrain_hour(cluster, 0, ids=["ad"]).version)
+    status = retrain_hour(cluster, 1, exclude=["ad"])
+
+    assert (status.state, status.attempt) == ("published", 1)
+    expected = compute_expected_metrics(labels, model.predict_proba(columns))
+    assert status.served_evaluation.log_loss == pytest.approx(expected["log_loss"], rel=0.01)
+
+
 def test_metrics_count_only_the_selected_rows(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", "--workers=2", "--weight=weight", "--where=x > 0", replica_count=1)

@@ -26,7 +26,7 @@ from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState, Plan, Point
 from detnewton.optimizer.step import apply_step
-from detnewton.optimizer.task import Frame, Term
+from detnewton.optimizer.task import Frame, RowSource, Term
 
 _STALE_HESSIAN_GAP = 1e-4
 _MAX_MOVEMENT = 0.7
@@ -114,7 +114,8 @@ def plan_step(
         if not has_reference or is_unchanged or estimate.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
             is_hessian_new = True
-    if _is_solved_without_absent_splits(state):
+    # Such a round cannot verify its point, and a further step would be too small to replay to 1e-9.
+    if is_held := _is_solved(state) and (not point.is_complete or responses.task.row_source is RowSource.SUMMARIES):
         lengths = [0.0]
     shifts = [0.0] * len(lengths)
     # Otherwise larger errors hide that of the spread, as does the error of an estimated gradient.
@@ -127,7 +128,8 @@ def plan_step(
         apply_step(model.frame, point.coefficients, estimate.step, length, shift)
         for length, shift in zip(lengths, shifts, strict=True)
     ]
-    if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
+    is_stuck = not is_held and np.array_equal(candidates[0], point.coefficients)
+    if is_newton and point.is_complete and not needs_hessian and is_stuck:
         state = replace(state, max_length=0.0)
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(rejection_reason))
     plan = replace(plan, is_coarse=is_long and _may_be_coarse(state))
@@ -146,16 +148,16 @@ def _should_extrapolate(state: OptimizerState, estimate: StepEstimate, responses
     return is_allowed and is_limited_by_extreme_rows(estimate, state.moments, responses.inputs.row_count)
 
 
-def _is_solved_without_absent_splits(state: OptimizerState) -> bool:
+def _is_solved(state: OptimizerState) -> bool:
     """Return whether the estimated gap would pass at the lowest floor, so that a further step follows only rounding."""
-    return not state.points[-1].is_complete and state.gap_estimates[-1] < GAP_TOLERANCE * _MIN_FLOOR / 10
+    return state.gap_estimates[-1] < GAP_TOLERANCE * _MIN_FLOOR / 10
 
 
 def _is_settling(state: OptimizerState) -> bool:
     """Return whether only absent splits may keep the newest points from being verified."""
     recent = state.gap_estimates[-len(state.points) - 1 :]
     has_just_fallen = not state.points[-1].is_complete and recent[-1] < GAP_TOLERANCE <= max(recent)
-    return has_just_fallen or _is_solved_without_absent_splits(state)
+    return has_just_fallen or (not state.points[-1].is_complete and _is_solved(state))
 
 
 def _check_progress(state: OptimizerState, responses: Responses) -> str:

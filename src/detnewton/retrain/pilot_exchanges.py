@@ -107,4 +107,5 @@ class PilotExchanges:
         """Return the checkpoint from which round 1 starts again."""
         state, reference = self._pilot.build_start()
         checkpoint = replace(self._parent.checkpoint, optimizer=state)
-        return Parent.load(encode_value(checkpoint), encode_value(reference) if reference else None)
+        parent = Parent.load(encode_value(checkpoint), encode_value(reference) if reference else None)
+        return parent.add_vectors(self._parent.vectors)

@@ -58,7 +58,7 @@ def check_history(cluster, final_models, findings):
             is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-        window = find_window(cluster.snapshots, settings, sites)
+        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry, history))
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
@@ -103,6 +103,13 @@ def _is_interleaved(entries, stored):
     summary = stored.record["summary"]
     target, preceding = _get_target(entries[summary["version"]][0]), entries.get(summary["version"] - 1)
     return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
+
+
+def _list_skipped_snapshots(entry, history):
+    """Only a candidate without the ids of the model in service is worse than it, and so repeats without older hours."""
+    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {}) if entry["is_candidate"] else {}
+    names = {name for name, cause in causes.items() if "the settings omit its column 'ad'" in cause}
+    return names.difference(entry["model"]["older_snapshots"])
 
 
 def _check_settings(model, settings, findings):
@@ -269,14 +276,17 @@ def _check_sequence(entries, stored, previous_round, history, findings):
     """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
-    sites. Nothing else does here, but a follow-up starts again if the retrain that has superseded it is cancelled.
+    sites or the skipped snapshots. A follow-up also starts again if the retrain that has superseded it is cancelled.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
     is_restarted = is_same_retrain and (
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
-        or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
+        or any(
+            stored.record["model"].get(key) != previous_round.record["model"].get(key)
+            for key in ("suspended_sites", "older_snapshots")
+        )
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]

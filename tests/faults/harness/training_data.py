@@ -59,12 +59,12 @@ class Window:
         return float(min(shares))
 
 
-def find_window(snapshots, settings, suspended_sites=()):
+def find_window(snapshots, settings, suspended_sites=(), skipped_snapshots=()):
     """`settings` is the body of the retrain's request."""
     snapshot, files = settings["snapshot"], []
-    for age in range(settings.get("window", 1)):
-        name = f"hour-{get_hour(snapshot) - age}"
-        decay = 2 ** (-age / settings.get("half_life", np.inf))
+    names = (f"hour-{get_hour(snapshot) - age}" for age in range(settings.get("window", 1)))
+    for age, name in enumerate(name for name in names if name not in skipped_snapshots):
+        decay = 2 ** ((get_hour(name) - get_hour(snapshot)) / settings.get("half_life", np.inf))
         for index, (shard, path) in enumerate(snapshots.get_paths(name).items()):
             if get_site(index) not in suspended_sites:
                 listed_name = f"{name}/{shard}" if age else shard
