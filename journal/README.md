@@ -773,3 +773,4 @@ The [manual](../README.md#documentation) describes the present product.
 - [Priority, pauses and deletion with 100 models](many-model-commands.md)
 
 [Concurrent retrains share one read](shared-reads.md).
+[Concurrent retrains and row filters under faults](concurrent-faults.md).

@@ -5,8 +5,9 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from tests.support.cluster import RunningCluster
+from tests.support.cluster import run_cluster
 from tests.support.filtered_rows import generate_columns, write_parts
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import Dataset, compute_gap
 
 CODE = "__import__('os').system('false'); DROP TABLE rows; -- /* {0} %s \\"
@@ -73,12 +74,8 @@ def assert_optimum(cluster, status, rows, weights=None):
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("filters")
     write_frame(directory / "data/hour-0", generate_frame(0))
-    cluster = RunningCluster(directory / "data", directory / "state", "--workers=2", replica_count=1)
-    try:
-        cluster.wait_until_ready()
+    with run_cluster(directory / "data", directory / "state", "--workers=2", replica_count=1) as cluster:
         yield cluster
-    finally:
-        cluster.stop()
 
 
 def test_each_model_has_the_rows_for_which_its_condition_is_true(cluster):
@@ -169,13 +166,34 @@ def write_large_hour(directory, seed, row_count=1_000_000):
     return {where: frame.query(where) for where in ("rank < 0.001", "rank >= 0.5", "position < 3000")}
 
 
-def test_selective_filters_converge_beyond_memory(tmp_path, start_cluster):
-    hours = [write_large_hour(tmp_path / f"data/hour-{hour}", hour) for hour in range(2)]
-    cluster = start_cluster(tmp_path / "data", "--workers=2", "--memory-limit=12MB", replica_count=1)
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    """Yield a cluster whose memory holds only a part of an hour, and the results of `write_large_hour`."""
+    directory = tmp_path_factory.mktemp("summaries")
+    hours = [write_large_hour(directory / f"data/hour-{hour}", hour) for hour in range(2)]
+    options = "--workers=2", "--memory-limit=12MB"
+    with run_cluster(directory / "data", directory / "state", *options, replica_count=1) as cluster:
+        yield cluster, hours
+
+
+def count_read_bytes(cluster, status):
+    return [sum(cluster.client.get_round(item.version).read_byte_counts.values()) for item in status.rounds]
+
+
+@expect_known_issue("a chunk without selected rows takes memory, and the pilot has no row for an anchor")
+def test_rows_of_the_last_file_need_one_read(small_cluster):
+    cluster, _ = small_cluster
+    [status] = run_retrains(cluster, "hour-0", {"last": {"where": "position < 3000"}})
+    first_count, *later_counts = count_read_bytes(cluster, status)
+    check_expectation(sum(later_counts) < 0.1 * first_count, later_counts)
+
+
+def test_selective_filters_converge_beyond_memory(small_cluster):
+    cluster, hours = small_cluster
     [status] = run_retrains(cluster, "hour-0", {"model-0": {"where": "rank < 0.001"}})
     assert assert_optimum(cluster, status, hours[0]["rank < 0.001"]).convergence_check == "sampled"
-    read_counts = [sum(cluster.client.get_round(item.version).read_byte_counts.values()) for item in status.rounds]
-    assert sum(read_counts[1:]) < 0.1 * read_counts[0]
+    first_count, *later_counts = count_read_bytes(cluster, status)
+    assert sum(later_counts) < 0.1 * first_count
     requests = {f"model-{index}": {"where": where} for index, where in enumerate(hours[1])}
     for status, rows in zip(run_retrains(cluster, "hour-1", requests), hours[1].values(), strict=True):
         assert_optimum(cluster, status, rows)
