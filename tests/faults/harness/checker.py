@@ -62,7 +62,7 @@ def check_history(cluster, final_models, findings):
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
-        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") == "candidate"):
+        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") in ("candidate", "rejected")):
             _check_optimum(entry["model"], copies[0], window, findings)
         if entry["record_digest"] is None:
             continue
@@ -220,6 +220,15 @@ def _may_repeat_follow_up(entries, version, history):
     )
 
 
+def _lacks_rows_of_served_window(status, history, entries):
+    """Return whether the gate has rejected one hour of a filtered id model in favour of a window of three."""
+    if status["state"] != "rejected" or "times the clicks" not in status["reason"]:
+        return False
+    settings = history.requested_settings[status["model"], False, status["snapshot"]]
+    served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])))
+    return {"ids", "where"} <= settings.keys() and served["model"]["window"] > settings.get("window", 1)
+
+
 def _check_outcomes(history, entries, findings):
     """The data is valid, so every retrain is published, and exactly once. Only a partial model has a follow-up."""
     versions = defaultdict(list)
@@ -234,6 +243,7 @@ def _check_outcomes(history, entries, findings):
             findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
             continue
         expected_state = "published" if status["publish"] else "candidate"
+        expected_state = "rejected" if _lacks_rows_of_served_window(status, history, entries) else expected_state
         findings.require(status["state"] == expected_state, "outcome", f"{description}: {status['reason']}")
         is_unique = status["version"] in versions[retrain_id] and all(
             _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]

@@ -1,13 +1,12 @@
 """Scenarios in which one model cannot advance. The others must publish meanwhile."""
 
 import asyncio
-import time
 
 from detnewton.retrain.commit import ClosedRound
 from tests.faults.harness import faults
 from tests.faults.harness.concurrent_workload import REQUESTS
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.waiting import wait_until
+from tests.faults.harness.waiting import block_while_exists, wait_until
 from tests.support.commands import run_command
 
 
@@ -16,10 +15,7 @@ def install_step_hangs(directory):
     build_commit = ClosedRound.build_commit
 
     def build_after_hang(closed, *arguments):
-        flag = directory / f"hung-{closed.round.collector.request.tag.retrain_id}"
-        while flag.exists():
-            flag.with_suffix(".blocked").touch()
-            time.sleep(0.05)
+        block_while_exists(directory / f"hung-{closed.round.collector.request.tag.retrain_id}")
         return build_commit(closed, *arguments)
 
     ClosedRound.build_commit = build_after_hang

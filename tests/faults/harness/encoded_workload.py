@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import shutil
-import time
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +11,7 @@ from scipy.special import expit
 from detnewton.data.data_file import DataFile
 from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
+from tests.faults.harness.waiting import block_while_exists
 from tests.support.shards import write_columns
 
 SHARDS = [f"small-{index:03}" for index in range(400)]
@@ -70,10 +70,7 @@ def install_hangs(directory):
     def wrap_method(method):
         @functools.wraps(method)
         def call_after_hang(file, *arguments):
-            flag = directory / f"hung-{Path(file.path).stem}"
-            while flag.exists():
-                flag.with_suffix(".blocked").touch()
-                time.sleep(0.05)
+            block_while_exists(directory / f"hung-{Path(file.path).stem}")
             return method(file, *arguments)
 
         return call_after_hang

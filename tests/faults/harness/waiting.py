@@ -21,3 +21,10 @@ async def wait_until(predicate, description, interval_seconds=0.005, timeout_sec
         if time.monotonic() > deadline:
             raise LivenessError(f"expected within {timeout_seconds:g} s: {description}")
         await asyncio.sleep(interval_seconds)
+
+
+def block_while_exists(flag):
+    """Block a node's thread while the file `flag` exists. A file with the suffix `.blocked` then shows that."""
+    while flag.exists():
+        flag.with_suffix(".blocked").touch()
+        time.sleep(0.05)
