@@ -206,8 +206,9 @@ def _is_follow_up_start(entries, version):
 
 
 def _may_repeat_follow_up(entries, version, history):
-    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled."""
-    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, history.cancelled_ids))
+    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled before."""
+    earlier_ids = (key for key, known_version in history.cancellations.items() if known_version < version)
+    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, earlier_ids))
     served = next(filter(_is_published, _list_earlier_entries(entries, version)), None)
     return (
         bool(served)
@@ -238,7 +239,7 @@ def _check_outcomes(history, entries, findings):
     for retrain_id, status in history.retrains.items():
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
-        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancelled_ids:
+        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancellations:
             findings.counts["cancelled retrains"] += 1
             findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
             continue

@@ -141,7 +141,7 @@ class Clients:
 
     async def cancel_retrain(self, retrain_id):
         """Send one cancellation. The retrain may have finished."""
-        self._history.cancelled_ids.add(retrain_id)
+        self._history.cancellations[retrain_id] = self._history.highest_version
         path = f"/v1/retrains/{retrain_id}/cancel"
         await self.send_request(self._choose_replica(), path, {}, allowed_statuses=[HTTPStatus.CONFLICT])
 

@@ -56,8 +56,8 @@ class History:
     """The final status of each retrain, by id."""
     requested_settings: dict[tuple, dict] = field(default_factory=dict)
     """The body of each submitted retrain, by (model, is_candidate, snapshot)."""
-    cancelled_ids: set[str] = field(default_factory=set)
-    """The retrains for which a cancellation was sent."""
+    cancellations: dict[str, int] = field(default_factory=dict)
+    """By retrain id: `highest_version` when its cancellation was sent."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
     """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
