@@ -58,11 +58,11 @@ def check_history(cluster, final_models, findings):
             is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-        window = find_window(cluster.snapshots, settings, sites)
+        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry, history))
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
-        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") == "candidate"):
+        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") in ("candidate", "rejected")):
             _check_optimum(entry["model"], copies[0], window, findings)
         if entry["record_digest"] is None:
             continue
@@ -103,6 +103,13 @@ def _is_interleaved(entries, stored):
     summary = stored.record["summary"]
     target, preceding = _get_target(entries[summary["version"]][0]), entries.get(summary["version"] - 1)
     return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
+
+
+def _list_skipped_snapshots(entry, history):
+    """Only a candidate without the ids of the model in service is worse than it, and so repeats without older hours."""
+    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {}) if entry["is_candidate"] else {}
+    names = {name for name, cause in causes.items() if "the settings omit its column 'ad'" in cause}
+    return names.difference(entry["model"]["older_snapshots"])
 
 
 def _check_settings(model, settings, findings):
@@ -199,8 +206,9 @@ def _is_follow_up_start(entries, version):
 
 
 def _may_repeat_follow_up(entries, version, history):
-    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled."""
-    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, history.cancelled_ids))
+    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled before."""
+    earlier_ids = (key for key, known_version in history.cancellations.items() if known_version < version)
+    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, earlier_ids))
     served = next(filter(_is_published, _list_earlier_entries(entries, version)), None)
     return (
         bool(served)
@@ -213,6 +221,15 @@ def _may_repeat_follow_up(entries, version, history):
     )
 
 
+def _lacks_rows_of_served_window(status, history, entries):
+    """Return whether the gate has rejected one hour of a filtered id model in favour of a window of three."""
+    if status["state"] != "rejected" or "times the clicks" not in status["reason"]:
+        return False
+    settings = history.requested_settings[status["model"], False, status["snapshot"]]
+    served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])))
+    return {"ids", "where"} <= settings.keys() and served["model"]["window"] > settings.get("window", 1)
+
+
 def _check_outcomes(history, entries, findings):
     """The data is valid, so every retrain is published, and exactly once. Only a partial model has a follow-up."""
     versions = defaultdict(list)
@@ -222,11 +239,12 @@ def _check_outcomes(history, entries, findings):
     for retrain_id, status in history.retrains.items():
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
-        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancelled_ids:
+        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancellations:
             findings.counts["cancelled retrains"] += 1
             findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
             continue
         expected_state = "published" if status["publish"] else "candidate"
+        expected_state = "rejected" if _lacks_rows_of_served_window(status, history, entries) else expected_state
         findings.require(status["state"] == expected_state, "outcome", f"{description}: {status['reason']}")
         is_unique = status["version"] in versions[retrain_id] and all(
             _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]
@@ -269,14 +287,17 @@ def _check_sequence(entries, stored, previous_round, history, findings):
     """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
-    sites. Nothing else does here, but a follow-up starts again if the retrain that has superseded it is cancelled.
+    sites or the skipped snapshots. A follow-up also starts again if the retrain that has superseded it is cancelled.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
     is_restarted = is_same_retrain and (
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
-        or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
+        or any(
+            stored.record["model"].get(key) != previous_round.record["model"].get(key)
+            for key in ("suspended_sites", "older_snapshots")
+        )
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
