@@ -1,4 +1,7 @@
-"""Adds the kernels' machine code for the building machine's processor to a wheel. See journal/kernel-compilation.md."""
+"""Adds the kernels' machine code for the building machine's processor to a wheel.
+
+See journal/decisions/kernel-compilation.md.
+"""
 
 import os
 import subprocess

@@ -11,8 +11,8 @@ import time
 from pathlib import Path
 
 from benchmarks.throttled_store import build_environment, run_store
-from detnewton.data.snapshots import get_snapshot_uri
-from tests.support.commands import COMMAND
+from detnewton.datasets.snapshots import get_snapshot_uri
+from testing.commands import COMMAND
 
 
 def run_json_command(*arguments):

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import SnapshotSettings
-from detnewton.data.manifest import write_manifest
+from detnewton.datasets.manifest import write_manifest
 from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator.window import list_window
+from detnewton.nodes.coordinator.inputs.window import list_window
 from detnewton.nodes.transport.runtime import run_until_signal
 
 

@@ -15,7 +15,7 @@ import aiohttp
 
 from benchmarks.training_runs import generate_shards, time_command
 from detnewton.nodes.transport.runtime import raise_descriptor_limit
-from tests.support.cluster import RunningCluster
+from testing.cluster import RunningCluster
 
 ROWS_PER_SHARD = 1500
 READER_COUNT = 1000

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from benchmarks.pool_runs import link_snapshot, run_pool, run_retrain, write_files
 from detnewton.cluster.nodes import CoordinatorNode
 from detnewton.cluster.topology import Topology
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 FAULTS = list(itertools.product(["kill", "freeze", "slow"], ["worker", "leader"]))
 SLOW_PERIOD_SECONDS, SLOW_FACTOR = 0.2, 20

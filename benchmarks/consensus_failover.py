@@ -22,8 +22,8 @@ from urllib.parse import urlsplit
 import msgspec
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusTimeouts
-from tests.consensus.replica_set import ReplicaSet, RequestError
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
+from tests.storage.consensus.replica_set import ReplicaSet, RequestError
 
 FAULTS = ("terminate", "kill", "pause", "freeze")
 """`pause` stops only the coordinator. `freeze` stops its etcd member too, like a machine that vanishes."""

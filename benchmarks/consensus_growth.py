@@ -13,7 +13,7 @@ from pathlib import Path
 
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.store import Put
-from tests.consensus.replica_set import ReplicaSet
+from tests.storage.consensus.replica_set import ReplicaSet
 
 WRITES_PER_SECOND = 200
 REPORT_SECONDS = 30

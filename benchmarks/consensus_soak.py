@@ -19,7 +19,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.consensus.replica_set import ReplicaSet, RequestError
+from tests.storage.consensus.replica_set import ReplicaSet, RequestError
 
 
 class Workload:

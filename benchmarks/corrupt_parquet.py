@@ -18,12 +18,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.chunks import ChunkLoader
-from detnewton.data.downloads import ReadAhead
 from detnewton.errors import DetnewtonError
-from detnewton.numerics.parquet.fields import Job
-from tests.support.loading import load_shard
-from tests.support.parquet_pages import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
+from detnewton.loading.chunks import ChunkLoader
+from detnewton.readers.parquet.kernels.fields import Job
+from detnewton.readers.stores.downloads import ReadAhead
+from testing.loading import load_shard
+from testing.parquet_pages import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
 
 ROW_COUNT = 900
 OUTCOMES = ["refused", "intact values", "changed values, as in Arrow", "WRONG", "UNEXPECTED EXCEPTION"]

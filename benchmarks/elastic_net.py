@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.training_runs import MAX_GAP, Run, generate_shards, list_files, time_command
-from tests.support.reference import compute_objective, read_dataset
+from testing.reference import compute_objective, read_dataset
 
 SPARK_PENALTIES = [(1e-3, 0.0), (5e-4, 5e-4)]
 LIBRARY_PENALTIES = [(1e-6, 1e-6), (1e-6, 1e-5), (1e-6, 1e-4), (1e-4, 1e-3), (0.0, 1e-4)]

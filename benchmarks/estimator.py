@@ -13,7 +13,7 @@ from sklearn.model_selection import GridSearchCV
 
 from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton.estimator import LogisticRegression
-from tests.support.shards import build_columns
+from testing.shards import build_columns
 
 L2 = 1e-6
 L2_VALUES = np.logspace(-6, -1, 6)

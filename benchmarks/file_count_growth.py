@@ -24,7 +24,7 @@ from detnewton.cluster.topology import Topology
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.security.authority import issue_credentials
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 FEATURE_COUNT = 20
 WORKER_COUNT = 4

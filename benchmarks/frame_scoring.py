@@ -9,7 +9,7 @@ import time
 
 import numpy as np
 
-from tests.support.frames import LAYOUTS, build_layout
+from testing.frames import LAYOUTS, build_layout
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

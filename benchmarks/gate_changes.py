@@ -17,7 +17,7 @@ from scipy.optimize import brentq
 from scipy.special import expit
 
 from benchmarks.gate_study import MIN_ROW_COUNT, compute_volume_factor, format_ordinary_group, run_study
-from tests.support.cluster import RunningCluster
+from testing.cluster import RunningCluster
 
 POPULATION_SIZE = 100_000
 MAX_CELL_COUNT = 12_000_000

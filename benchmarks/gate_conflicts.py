@@ -7,8 +7,8 @@ import argparse
 
 import numpy as np
 
-from tests.verdicts.population import Population
-from tests.verdicts.trainer import Trainer
+from tests.validation.population import Population
+from tests.validation.trainer import Trainer
 
 FEATURE_COUNT, CLICK_RATE = 20, 0.03
 

@@ -12,8 +12,8 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.gate_study import MIN_ROW_COUNT, compute_volume_factor, format_ordinary_group, run_study
 from detnewton.errors import InputError
-from tests.verdicts.population import Population
-from tests.verdicts.trainer import Trainer
+from tests.validation.population import Population
+from tests.validation.trainer import Trainer
 
 MAX_CELL_COUNT = 30_000_000
 

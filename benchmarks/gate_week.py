@@ -29,13 +29,13 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.objective.profile import MIN_CATEGORY_ROW_COUNT
-from detnewton.optimizer.column_modes import combine_modes, sample_repeated_values
-from detnewton.optimizer.segment_sums import SegmentSums
-from detnewton.verdicts.column_statistics import measure_columns
-from detnewton.verdicts.default_values import accept_profiles, build_profiles, check_default_values
-from detnewton.verdicts.segments import accept_segments, check_segments, measure_segments
-from tests.support.cluster import RunningCluster
-from tests.support.shards import write_columns
+from detnewton.optimizer.statistics.column_modes import combine_modes, sample_repeated_values
+from detnewton.optimizer.statistics.segment_sums import SegmentSums
+from detnewton.validation.column_statistics import measure_columns
+from detnewton.validation.default_values import accept_profiles, build_profiles, check_default_values
+from detnewton.validation.segments import accept_segments, check_segments, measure_segments
+from testing.cluster import RunningCluster
+from testing.shards import write_columns
 
 CATEGORICAL_NAMES = ["country", "campaign"]
 COUNTRY_SHARES = {"us": 0.42, "de": 0.18, "br": 0.15, "in": 0.15, "jp": 0.1}

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from tests.support.commands import COMMAND
+from testing.commands import COMMAND
 
 
 def time_plain_write(path, byte_count):

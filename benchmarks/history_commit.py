@@ -24,12 +24,12 @@ from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
-from detnewton.storage.archive.entry import Channel
-from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
 from detnewton.storage.consensus.store import Put
-from tests.history.replicas import FENCE, build_commit
+from detnewton.storage.log.entry import Channel
+from detnewton.storage.log.index import VersionIndex
+from detnewton.storage.log.service import History
+from tests.storage.replicas import FENCE, build_commit
 
 
 async def start_replica(stack, directory, name, listeners):

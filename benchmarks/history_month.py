@@ -14,9 +14,9 @@ import psutil
 import uvloop
 
 from detnewton.formats.reports import RetrainState
-from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
-from tests.history.replicas import create_replicas
+from detnewton.storage.log.entry import Channel
+from tests.storage.replicas import create_replicas
 
 ROUND_COUNT = 5
 RECORD_BYTES = 100_000

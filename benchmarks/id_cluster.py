@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 import numpy as np
 from scipy.special import expit
 
-from tests.support.cluster import RunningCluster
-from tests.support.shards import write_columns
+from testing.cluster import RunningCluster
+from testing.shards import write_columns
 
 FIELD_COUNT, FEATURE_COUNT, SITE_COUNT = 26, 13, 4
 

@@ -21,10 +21,10 @@ import pyarrow.parquet as pq
 from scipy import sparse
 
 from detnewton import Model
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import SyntheticSpec
-from detnewton.ids.cells import compute_item_keys, convert_cells
-from detnewton.ids.keys import mix_bits
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import SyntheticSpec
+from detnewton.model.ids.cells import compute_item_keys, convert_cells
+from detnewton.model.ids.keys import mix_bits
 
 
 def read_criteo(path):

@@ -22,8 +22,8 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from detnewton import Model
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 
 MAX_GAP = 1e-6
 # Tolerances, or iteration counts.

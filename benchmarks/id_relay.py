@@ -27,11 +27,11 @@ from detnewton.id_optimizer.task import IdTask
 from detnewton.nodes.relay.process import run_relay
 from detnewton.numerics.ids.sparse_vectors import SparseSum
 from detnewton.optimizer.task import RoundTask
-from detnewton.retrain.messages import Part, Submission
-from detnewton.scheduler.messages import Inventory
 from detnewton.security.authority import issue_credentials
+from detnewton.training.retrain.messages import Part, Submission
+from detnewton.training.scheduler.messages import Inventory
+from testing.waiting import wait_until_async
 from tests.network_faults.harness import Network, build_allocation, build_assignment, build_contribution, build_request
-from tests.support.waiting import wait_until_async
 
 FIELD_COUNT = 26
 ROUND_COUNT = 5

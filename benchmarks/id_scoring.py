@@ -12,9 +12,9 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton import Model
-from detnewton.data.synthetic.ids import build_id_array
-from detnewton.ids.cells import compute_item_keys, convert_cells
-from detnewton.objective.encoding import Encoding, IdColumn, IdField, InputColumn
+from detnewton.datasets.synthetic.ids import build_id_array
+from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
+from detnewton.model.ids.cells import compute_item_keys, convert_cells
 
 FEATURE_NAMES = [f"x{index:03d}" for index in range(13)]
 FIELD_NAMES = [f"id{index:02d}" for index in range(26)]

@@ -6,7 +6,7 @@ Run from the repository root: python -m benchmarks.interval_coverage
 
 import argparse
 
-from tests.support.paired_samples import SCENARIOS, measure_coverage
+from testing.paired_samples import SCENARIOS, measure_coverage
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

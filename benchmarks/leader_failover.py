@@ -23,11 +23,11 @@ from detnewton import Client
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.formats.settings import TrainingSettings
 from detnewton.storage.consensus.etcd.gateway import open_gateway
-from tests.support.cluster import RunningCluster
-from tests.support.http import send_request
-from tests.support.reference import compute_objective, read_dataset, solve_reference
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from testing.cluster import RunningCluster
+from testing.http import send_request
+from testing.reference import compute_objective, read_dataset, solve_reference
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 FEATURE_COUNT = 20
 READ_INTERVAL_SECONDS = 0.01

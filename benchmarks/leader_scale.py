@@ -45,17 +45,17 @@ from detnewton.cluster.nodes import RelayNode
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.state import open_state_directory
 from detnewton.cluster.topology import Topology, build_config
-from detnewton.data.manifest import write_manifest
-from detnewton.data.synthetic.rows import compute_true_model
+from detnewton.datasets.manifest import write_manifest
+from detnewton.datasets.synthetic.rows import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
-from detnewton.retrain.collector import Collector
-from detnewton.scheduler.workers import Worker
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
-from tests.support.models import build_model
+from detnewton.training.retrain.collector import Collector
+from detnewton.training.scheduler.workers import Worker
+from testing.models import build_model
 
 PROBE_SECONDS, SAMPLE_SECONDS = 0.01, 0.02
 STALL_COUNT = 3
@@ -196,7 +196,7 @@ def print_measurements(probe, start_times):
         f"and lasts {loading.time:.1f} s; cores: leader {loading.leader_cpu_seconds / loading.time:.2f}, "
         f"relay {loading.relay_cpu_seconds / loading.time:.2f}\n"
         f"  last answer to next request, ms: {[round(1000 * delay) for delay in probe.delays[1:]]}; "
-        f"{sum(summary.moved_split_count for summary, _ in probe.commits)} backups\n"
+        f"{sum(summary.moved_split_count for summary, _ in probe.commits)} speculative tasks\n"
         f"  longest stalls, ms: {', '.join(stalls)}\n"
         f"  MB stored: {', '.join(rounds)}; a late round sends {last_round.sent_byte_count / 1e6:.2f} MB "
         f"and receives {last_round.received_byte_count / 1e6:.1f} MB",

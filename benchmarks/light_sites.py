@@ -25,10 +25,10 @@ from detnewton.nodes.transport.frames import WorkerJoined
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.runtime import defer_full_collections, run_until_signal
 from detnewton.numerics.split_rows import warm_up_kernels
-from detnewton.retrain.messages import Part, Submission, WorkerIdentity
-from detnewton.scheduler.messages import Holding, Inventory, TaskRole, WorkerProgress
 from detnewton.security.credentials import load_relay_credentials, load_worker_credentials
 from detnewton.security.http import create_peer_session
+from detnewton.training.retrain.messages import Part, Submission, WorkerIdentity
+from detnewton.training.scheduler.messages import FileInventory, Inventory, TaskRole, WorkerProgress
 
 TICK_SECONDS = 0.02
 IDLE_REPORT_FACTOR = 3
@@ -58,7 +58,7 @@ class ScriptedWorker:
             retrain_id=assignment.retrain_id,
             assignment_number=assignment.number,
             worker=self.name,
-            holdings=[Holding()] * len(assignment.snapshots),
+            file_inventories=[FileInventory()] * len(assignment.snapshots),
             cached_keys=sorted(key for name in assignment.snapshots for key in self._snapshot_keys.get(name, ())),
             feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
             thread_count=2,
@@ -94,8 +94,10 @@ class ScriptedWorker:
             is_supplement = bool(self._answered_splits) or not allocation.needs_step
             if self._open_keys and round_share >= 1 and self._send_part(self._open_keys, is_supplement, False):
                 self._open_keys = {}
-            backups = self._backup_keys.items()
-            self._backup_keys = {index: key for index, key in backups if not self._send_part({index: key}, True, True)}
+            speculative_tasks = self._speculative_keys.items()
+            self._speculative_keys = {
+                index: key for index, key in speculative_tasks if not self._send_part({index: key}, True, True)
+            }
         if now >= self._report_time + self.assignment.report_seconds * (1 if self._open_keys else IDLE_REPORT_FACTOR):
             loaded_byte_count = self._byte_count - max(self._load_end_time - now, 0.0) / self._seconds_per_byte
             report = WorkerProgress(
@@ -110,18 +112,21 @@ class ScriptedWorker:
             self.send_message(report)
 
     def _list_open_tasks(self):
-        tasks, backup_role = self._allocation.tasks, TaskRole.BACKUP
-        keys, self._backup_keys = {task.index: task.key for task in tasks if not task.role or task.role.is_primary}, {}
+        tasks, speculative_role = self._allocation.tasks, TaskRole.SPECULATIVE
+        keys, self._speculative_keys = (
+            {task.index: task.key for task in tasks if not task.role or task.role.is_primary},
+            {},
+        )
         self._byte_count, closed_splits = sum(map(self._byte_counts.get, keys.values())), set(self._answered_splits)
         if self._allocation.request_digest == self._request.tag.request_digest:
             for task in [task for task in tasks if task.role and task.index not in closed_splits]:
-                if task.role is backup_role:
-                    self._backup_keys[task.index] = task.key
+                if task.role is speculative_role:
+                    self._speculative_keys[task.index] = task.key
                 elif task.role is not TaskRole.DEFERRED:
                     closed_splits.add(task.index)
         self._open_keys = {index: keys[index] for index in keys.keys() - closed_splits} if closed_splits else keys
 
-    def _send_part(self, keys, is_supplement, is_backup):
+    def _send_part(self, keys, is_supplement, is_speculative):
         """`keys` are by split index. Return False while the shared evaluation is running."""
         evaluation = self._rows.start_evaluation(self._request, self._reference_blob, is_supplement)
         if not evaluation.done():
@@ -135,7 +140,7 @@ class ScriptedWorker:
             evaluation.result(), self.name, sum(map(row_counts.get, keys.values()))
         )
         contributions = [replace(contribution, part_number=next(self._part_numbers))]
-        part = Part(sorted(keys), is_backup, is_backup, summaries)
+        part = Part(sorted(keys), is_speculative, is_speculative, summaries)
         self._answered_splits.update(keys)
         self.send_message(Submission(tag=self._request.tag, contributions=contributions, parts=[part], hessian=hessian))
         return True

@@ -15,8 +15,8 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.data.synthetic.rows import generate_shard
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.synthetic.rows import generate_shard
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary
@@ -28,10 +28,10 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import ListingReport
-from detnewton.scheduler.messages import Holding, Inventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
+from detnewton.training.retrain.messages import ListingReport
+from detnewton.training.scheduler.messages import FileInventory, Inventory, ShardFingerprints, SnapshotFingerprints
 
 SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, click_rate=0.2)
 FEATURE_NAMES = SPEC.get_feature_names()
@@ -64,22 +64,24 @@ class Workload:
     def build_holding(self, worker_index):
         """A file's second copy is on another worker of its site, which differs from file to file."""
         if self.layout == "shared":
-            return Holding()
+            return FileInventory()
         count, peer_count = self.worker_count, self.worker_count // self.site_count - 1
         indices = [
             start + (worker_index + copy * self.site_count * (1 + start // count % peer_count)) % count
             for start in range(0, self.file_count, count)
             for copy in range(2)
         ]
-        return Holding([self.build_entry(i) for i in sorted(indices) if i < self.file_count], True, str(worker_index))
+        return FileInventory(
+            [self.build_entry(i) for i in sorted(indices) if i < self.file_count], True, str(worker_index)
+        )
 
 
-def fingerprint_holding(holding):
+def fingerprint_holding(file_inventory):
     shards = {}
-    for file in holding.files or ():
+    for file in file_inventory.files or ():
         fingerprint = PAGED_PREFIX + format_fingerprint(file.byte_count, "0" * 16)
         shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
-    return SnapshotFingerprints(holding.digest, holding.digest, shards)
+    return SnapshotFingerprints(file_inventory.digest, file_inventory.digest, shards)
 
 
 def answer_listing_request(request, assignment, workload, send_message):
@@ -201,8 +203,8 @@ class LightWorker:
             ),
         )
         self._name, self._index, self._start_times = name, index, start_times
-        self._holding = workload.build_holding(index)
-        self._fingerprints = fingerprint_holding(self._holding)
+        self._file_inventory = workload.build_holding(index)
+        self._fingerprints = fingerprint_holding(self._file_inventory)
         self._engine = TimedEngine(name, workload, rows, self._finish_part)
         self._memory = SessionMemory(itertools.count())
         self._session = self._timer = None
@@ -219,14 +221,14 @@ class LightWorker:
                 retrain_id=assignment.retrain_id,
                 assignment_number=assignment.number,
                 worker=self._name,
-                holdings=[self._holding] * len(assignment.snapshots),
+                file_inventories=[self._file_inventory] * len(assignment.snapshots),
                 cached_keys=[key for key, (name, _) in self._memory.splits.items() if name in assignment.snapshots],
                 feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
                 thread_count=2,
             )
             asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, self._session.set_inventory, inventory)
-            reports = dict.fromkeys(assignment.snapshots if self._holding.files else (), self._fingerprints)
-            seconds = 2 * ONE_WAY_SECONDS + FINGERPRINT_SECONDS * len(self._holding.files or ())
+            reports = dict.fromkeys(assignment.snapshots if self._file_inventory.files else (), self._fingerprints)
+            seconds = 2 * ONE_WAY_SECONDS + FINGERPRINT_SECONDS * len(self._file_inventory.files or ())
             asyncio.get_running_loop().call_later(seconds, self._session.add_fingerprints, reports)
 
     def handle_allocation(self, allocation):

@@ -31,7 +31,7 @@ from benchmarks.throttled_store import build_environment, run_store
 from benchmarks.training_runs import MAX_GAP
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 _LABEL_COUNT = 8
 _COUNTRIES = "de", "fr", "us"

@@ -27,9 +27,9 @@ from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from detnewton.security.credentials import read_token
 from detnewton.security.tls import create_client_context
 from detnewton.security.tokens import Role
-from tests.support.rolling_deployment import REPLICAS, run_rolling_deployment
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from testing.rolling_deployment import REPLICAS, run_rolling_deployment
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 LEADER_PATTERN = re.compile(LEADER_HEADER.encode() + rb": \S+:(\d+)")
 PROCESS_COUNT = 2

@@ -24,9 +24,9 @@ from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.shards import ShardWatcher
 from detnewton.cluster.topology import Topology
 from detnewton.config.history import HistoryConfig
-from detnewton.data.manifest import build_manifest
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.manifest import build_manifest
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.formats.settings import DataSettings, ManifestEntry
 
 DISTINCT_SNAPSHOT_COUNT = 24

@@ -30,13 +30,13 @@ from benchmarks.pool_runs import evict_files
 from detnewton import Client
 from detnewton.cluster.local import open_local_cluster
 from detnewton.cluster.topology import Topology
-from detnewton.data.downloads import plan_requests
-from detnewton.data.snapshots import find_files
+from detnewton.datasets.snapshots import find_files
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import TrainingSettings
-from tests.support.object_store import ACCESS_KEY, BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
-from tests.support.reference import compute_model_gap
-from tests.support.waiting import wait_until
+from detnewton.readers.stores.downloads import plan_requests
+from testing.object_store import ACCESS_KEY, BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
+from testing.reference import compute_model_gap
+from testing.waiting import wait_until
 
 LATENCY_SECONDS = 0.03
 BYTES_PER_SECOND = 90e6

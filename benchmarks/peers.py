@@ -17,7 +17,7 @@ from pathlib import Path
 
 from benchmarks.training_runs import L2, MAX_GAP, Run, describe_runs, estimate_worst_gap, generate_shards, time_training
 
-# LIBRARY:DTYPE:TOLERANCE. journal/peer-comparison.md has the sweep that chose these.
+# LIBRARY:DTYPE:TOLERANCE. journal/measurements/peer-comparison.md has the sweep that chose these.
 PEERS = ["scikit-learn:float32:1e-5", "glum:float32:1e-5", "dask-glm:float64:1e-1", "spark:float64:1e-9"]
 
 

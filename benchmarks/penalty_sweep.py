@@ -13,9 +13,9 @@ import time
 from pathlib import Path
 
 from benchmarks.training_runs import generate_shards, time_command
-from tests.support.cluster import RunningCluster
-from tests.support.commands import COMMAND
-from tests.support.waiting import wait_until
+from testing.cluster import RunningCluster
+from testing.commands import COMMAND
+from testing.waiting import wait_until
 
 
 def compare_times(cluster, snapshot, sweep_options):

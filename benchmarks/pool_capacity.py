@@ -24,7 +24,7 @@ import pyarrow.parquet as pq
 from benchmarks.pool_runs import evict_files, link_snapshot, run_pool, run_retrain, write_files
 from detnewton.cluster.topology import Topology
 from detnewton.concurrency.resources import count_cores
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 FEATURE_COUNT = 100
 ZIPF_LAYOUTS = {

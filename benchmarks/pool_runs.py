@@ -35,8 +35,10 @@ class Retrain(NamedTuple):
 
     def describe(self):
         rounds = ", ".join(f"{item.kind[0]} {item.timings['gather']:.1f}" for item in self.rounds)
-        backup_count = sum(item.moved_split_count for item in self.rounds)
-        return f"{self.seconds:.2f} s (rounds: {rounds}), {backup_count} backups, gap {self.gap:.0e}"
+        speculative_task_count = sum(item.moved_split_count for item in self.rounds)
+        return (
+            f"{self.seconds:.2f} s (rounds: {rounds}), {speculative_task_count} speculative tasks, gap {self.gap:.0e}"
+        )
 
 
 def write_files(directory, row_counts, feature_count, row_group_size=None):

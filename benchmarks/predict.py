@@ -14,10 +14,10 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
-from detnewton.data.synthetic.rows import compute_true_model
-from detnewton.data.synthetic.spec import SyntheticSpec
-from tests.support.commands import COMMAND
-from tests.support.models import build_model
+from detnewton.datasets.synthetic.rows import compute_true_model
+from detnewton.datasets.synthetic.spec import SyntheticSpec
+from testing.commands import COMMAND
+from testing.models import build_model
 
 PANDAS_SCRIPT = """
 import json, sys, numpy as np, pandas as pd

@@ -15,12 +15,12 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from detnewton.storage.archive.entry import EncodedEntry
-from detnewton.storage.archive.history_copy import append_in_batches, start_new_cluster
-from detnewton.storage.archive.index import VersionIndex
-from tests.support.rolling_deployment import REPLICAS, run_rolling_deployment
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from detnewton.storage.backup.history_copy import append_in_batches, start_new_cluster
+from detnewton.storage.log.entry import EncodedEntry
+from detnewton.storage.log.index import VersionIndex
+from testing.rolling_deployment import REPLICAS, run_rolling_deployment
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 ROUND_COUNT = 4
 

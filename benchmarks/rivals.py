@@ -13,12 +13,12 @@ from pathlib import Path
 import msgspec
 from matplotlib.figure import Figure
 
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import Layout, SyntheticSpec
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import Layout, SyntheticSpec
 from detnewton.formats.settings import Curvature
-from tests.retrain.delayed_workers import replace_workers, set_reply_delays
-from tests.support.cluster import RunningCluster
-from tests.support.reference import compute_objective, read_dataset, solve_reference
+from testing.cluster import RunningCluster
+from testing.reference import compute_objective, read_dataset, solve_reference
+from tests.training.delayed_workers import replace_workers, set_reply_delays
 
 L2 = 1e-6
 PLOTTED_ROUND_COUNT = 16

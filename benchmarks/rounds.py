@@ -14,9 +14,9 @@ from functools import partial
 import numpy as np
 
 from benchmarks.verification import estimate_model_gap
-from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from testing import estimator_0_1
 from tests.optimizer.driver import Driver, generate_shards
-from tests.support import estimator_0_1
 
 REGIONAL = {"layout": Layout.REGIONAL, "site_count": 4}
 SUITES = {

@@ -20,11 +20,11 @@ from typing import NamedTuple
 import psutil
 
 from detnewton import DetnewtonError, Model
+from testing.commands import COMMAND
+from testing.rolling_deployment import REPLICAS, run_rolling_deployment
+from testing.shards import write_shards
+from testing.waiting import wait_until
 from tests.faults.harness.next_release import NEXT_RELEASE_COMMAND
-from tests.support.commands import COMMAND
-from tests.support.rolling_deployment import REPLICAS, run_rolling_deployment
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
 
 READERS = [f"reader-{index}" for index in range(4)]
 FOLLOWERS = [f"follower-{index}" for index in range(50)]

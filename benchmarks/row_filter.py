@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.support.filtered_rows import compute_gap, generate_columns, train_model, write_parts
+from testing.filtered_rows import compute_gap, generate_columns, train_model, write_parts
 
 
 def main():

@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from tests.retrain.scenarios import run_trials
+from tests.training.scenarios import run_trials
 
 SEEDS_PER_CLUSTER = 5
 MAX_RECOVERY_RATIO = 2.0

@@ -14,9 +14,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
-from tests.support.commands import COMMAND
-from tests.support.models import build_encoded_model, build_model
+from detnewton.model.encoding import CategoryType, Encoding, InputColumn
+from testing.commands import COMMAND
+from testing.models import build_encoded_model, build_model
 
 NUMERIC_NAMES = [f"x{index}" for index in range(40)]
 CATEGORICAL_NAMES = [f"c{index}" for index in range(10)]

@@ -31,11 +31,11 @@ from benchmarks.verification import estimate_gap, sum_file_derivatives
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config, write_config
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.formats.reports import RetrainState
 from detnewton.numerics.limits import count_row_bytes
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 CASES = {
     "cold": "the first hour",

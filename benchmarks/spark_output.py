@@ -17,12 +17,12 @@ from numpy.testing import assert_allclose, assert_array_equal
 from benchmarks.object_store import SERVERS
 from benchmarks.pool_runs import SourceFile, run_retrain
 from detnewton.formats.settings import DataSettings
-from detnewton.numerics.parquet.fields import Job
-from tests.support.deployment import run_deployment
-from tests.support.loading import load_shard
-from tests.support.object_store import BUCKET, create_client, format_uri
-from tests.support.parquet_pages import decode_column, list_spans
-from tests.support.waiting import wait_until
+from detnewton.readers.parquet.kernels.fields import Job
+from testing.deployment import run_deployment
+from testing.loading import load_shard
+from testing.object_store import BUCKET, create_client, format_uri
+from testing.parquet_pages import decode_column, list_spans
+from testing.waiting import wait_until
 
 
 def read_with_arrow(path, feature_names):

@@ -16,12 +16,12 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.synthetic.spec import Layout, SyntheticSpec
-from tests.retrain.delayed_workers import replace_workers, set_reply_delays
-from tests.retrain.faults import make_unusual
-from tests.retrain.simulation import compute_model_gap, generate_shards
-from tests.support.cluster import RunningCluster
-from tests.support.waiting import wait_until
+from detnewton.datasets.synthetic.spec import Layout, SyntheticSpec
+from testing.cluster import RunningCluster
+from testing.waiting import wait_until
+from tests.training.delayed_workers import replace_workers, set_reply_delays
+from tests.training.faults import make_unusual
+from tests.training.simulation import compute_model_gap, generate_shards
 
 SCALE = 1 / 3
 ROUND_SECONDS, DELAY_SECONDS = 3 * SCALE, 60 * SCALE

@@ -10,8 +10,8 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.rounds import REGIONAL
-from detnewton.data.synthetic.rows import generate_blocks
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.synthetic.rows import generate_blocks
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.formats.codec import encode_value
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import build_split_rows

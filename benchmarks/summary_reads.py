@@ -8,7 +8,7 @@ import argparse
 import numpy as np
 from scipy.special import expit
 
-from detnewton.data.synthetic.spec import Layout
+from detnewton.datasets.synthetic.spec import Layout
 from tests.optimizer.datasets import generate_hour
 from tests.optimizer.driver import Driver, describe_rounds
 from tests.optimizer.summarizing_workers import list_checks

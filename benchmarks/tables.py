@@ -24,9 +24,9 @@ from benchmarks.training_runs import L2, generate_shards, time_command
 from detnewton import Model
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator.discovery import find_newest_snapshot
-from detnewton.nodes.coordinator.snapshots import create_location
-from detnewton.nodes.coordinator.window import list_window
+from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.snapshots import create_location
+from detnewton.nodes.coordinator.inputs.window import list_window
 
 NAMES = [f"x{index}" for index in range(32)]
 SCHEMA = pa.schema([*((name, pa.float32()) for name in NAMES), ("dt", pa.string()), ("hour", pa.int32())])

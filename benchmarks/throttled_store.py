@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 
 from aiohttp import web
 
-from tests.support.object_store import BUCKET, HOST
+from testing.object_store import BUCKET, HOST
 
 _BLOCK_BYTES = 2**17
 _BURST_SECONDS = 0.02

@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
 from benchmarks.verification import estimate_gap, sum_derivatives
-from tests.support.commands import COMMAND
+from testing.commands import COMMAND
 
 L2 = 1e-6
 MAX_GAP = 1e-8

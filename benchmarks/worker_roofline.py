@@ -21,9 +21,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data import direct_io, pipeline
-from detnewton.data.cache import ColumnKey
-from detnewton.data.listing import DataLocation, list_snapshot_files
+from detnewton.cache import pipeline
+from detnewton.cache.split_cache import ColumnKey
+from detnewton.datasets.listing import DataLocation, list_snapshot_files
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
@@ -31,6 +31,7 @@ from detnewton.numerics.hessian import HessianBuilder
 from detnewton.numerics.split_rows import warm_up_kernels
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.readers.stores import direct_io
 
 LAYOUTS = {
     "plain": {"use_dictionary": False},

@@ -7,11 +7,11 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
-from tests.support.browser import open_page
-from tests.support.cluster import RunningCluster
-from tests.support.waiting import wait_until
+from detnewton.datasets.synthetic.files import write_snapshot
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from testing.browser import open_page
+from testing.cluster import RunningCluster
+from testing.waiting import wait_until
 
 HOUR_COUNT = 8
 WORKER_COUNT = 8

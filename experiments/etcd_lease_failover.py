@@ -1,4 +1,4 @@
-"""The rejected election design: a leader key bound to an etcd lease. See journal/leader-election.md.
+"""The rejected election design: a leader key bound to an etcd lease. See journal/decisions/leader-election.md.
 
 Run from the repository root: python -m experiments.etcd_lease_failover
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from benchmarks.consensus_failover import format_distribution
 from detnewton.storage.consensus.etcd.gateway import open_gateway
-from tests.consensus.replica_set import ReplicaSet
+from tests.storage.consensus.replica_set import ReplicaSet
 
 LEASE_SECONDS = 2
 TRIAL_COUNT = 5

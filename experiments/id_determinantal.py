@@ -1,4 +1,4 @@
-"""Can determinantal averaging supply the dense block's step of an id model? See journal/id-optimizer.md.
+"""Can determinantal averaging supply the dense block's step of an id model? See journal/decisions/id-optimizer.md.
 
     python -m experiments.id_determinantal
 
@@ -14,7 +14,7 @@ from detnewton.id_optimizer.sums import add_id_sums
 from detnewton.numerics.ids.cholesky import pack_upper, unpack_upper
 from detnewton.numerics.linear_solver import mirror_upper
 from detnewton.numerics.split_rows import warm_up_kernels
-from tests.support.id_problems import fit_problem, generate_problem
+from testing.id_problems import fit_problem, generate_problem
 
 WORKER_COUNT = 8
 

@@ -1,4 +1,4 @@
-"""Prototypes of the one-exchange step, including leverage reweighting (journal/one-exchange-steps.md).
+"""Prototypes of the one-exchange step, including leverage reweighting (journal/decisions/one-exchange-steps.md).
 
 OPENBLAS_NUM_THREADS=1 python -m experiments.one_exchange_variants --local-step --point-count 4 --leverage
 """
@@ -8,8 +8,8 @@ import argparse
 import numpy as np
 from scipy.special import expit
 
-from detnewton.data.synthetic.rows import generate_shard
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.synthetic.rows import generate_shard
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from detnewton.numerics.weights import compute_weights
 
 

@@ -1,4 +1,4 @@
-"""Counts the hours that label-based tests for a change of units would reject. See journal/train-windows.md.
+"""Counts the hours that label-based tests for a change of units would reject. See journal/decisions/train-windows.md.
 
 Run `python -m experiments.units_from_labels` in the repository's root. Each hour is scored on all its rows by the
 exact optimum of the window's other hours, which is more than a retrain knows.
@@ -10,7 +10,7 @@ import numpy as np
 from scipy.special import expit
 
 from detnewton.numerics.metrics import compute_entropy
-from tests.verdicts.ordinary_traffic import generate_ordinary_hours
+from tests.validation.ordinary_traffic import generate_ordinary_hours
 
 HOUR_COUNT, ROW_COUNT, SEED_COUNT = 168, 10_000, 2
 MIN_SCALE_RATIO, MIN_Z_SCORE = 5.0, 3.0

@@ -11,7 +11,9 @@ from hypothesis.internal.conjecture import providers
 UNPACKED_ETCD = Path(__file__).parent.parent / ".tools" / "bin" / "etcd"
 
 # A failed assertion in a helper module reports its operands, as one in a test module does.
-pytest.register_assert_rewrite(*(f"tests.{path.name}" for path in Path(__file__).parent.iterdir() if path.is_dir()))
+pytest.register_assert_rewrite(
+    "testing", *(f"tests.{path.name}" for path in Path(__file__).parent.iterdir() if path.is_dir())
+)
 
 if UNPACKED_ETCD.exists():
     os.environ.setdefault("DETNEWTON_ETCD", str(UNPACKED_ETCD))
@@ -34,7 +36,7 @@ def exclude_source_constants():
 @pytest.fixture
 def start_cluster(tmp_path):
     """Return a function that runs `cluster up` and returns the ready `RunningCluster`."""
-    from tests.support.cluster import run_cluster
+    from testing.cluster import run_cluster
 
     with contextlib.ExitStack() as stack:
 

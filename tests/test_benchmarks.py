@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 
 from detnewton.cluster.ports import PortReservations
-from tests.support.shards import write_columns
-from tests.support.waiting import wait_until
+from testing.shards import write_columns
+from testing.waiting import wait_until
 
 ROOT = Path(__file__).parent.parent
 ARGUMENTS = {

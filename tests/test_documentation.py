@@ -20,7 +20,12 @@ def is_link_valid(page, link):
 
 
 def test_every_relative_link_has_a_target():
-    pages = [*REPOSITORY.glob("*.md"), *PAGES, REPOSITORY / "acceptance" / "README.md"]
+    pages = [
+        *REPOSITORY.glob("*.md"),
+        *PAGES,
+        REPOSITORY / "acceptance" / "README.md",
+        *REPOSITORY.glob("journal/**/*.md"),
+    ]
     links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):]+)\)", page.read_text())]
     assert [f"{page.name}: {link}" for page, link in links if not is_link_valid(page, link)] == []
 

@@ -15,8 +15,8 @@ from sklearn.utils.estimator_checks import check_estimator
 from threadpoolctl import threadpool_info, threadpool_limits
 
 from detnewton.estimator import LogisticRegression
-from tests.support.reference import Dataset, compute_gap
-from tests.support.shards import build_columns
+from testing.reference import Dataset, compute_gap
+from testing.shards import build_columns
 
 FRAME = pd.DataFrame(build_columns(row_count=6000))
 LABELS = FRAME.pop("label").map({0: "no", 1: "yes"})

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from tests.support.frames import LAYOUTS, build_layout
+from testing.frames import LAYOUTS, build_layout
 
 
 def compute_outcome(model, rows):

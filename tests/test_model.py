@@ -11,7 +11,7 @@ from scipy.special import expit
 
 from detnewton.errors import InputError
 from detnewton.model import Model
-from tests.support.models import build_model
+from testing.models import build_model
 
 MINIMAL_JSON = {
     "version": 12,

@@ -3,10 +3,10 @@ import json
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import OpenAPIV31SpecValidator
 
-from detnewton.api_routes import ROUTES
-from detnewton.openapi import build_openapi_document
-from tests.support.http import send_request
-from tests.support.shards import write_shards
+from detnewton.api.openapi import build_openapi_document
+from detnewton.api.routes import ROUTES
+from testing.http import send_request
+from testing.shards import write_shards
 
 
 def test_description_is_valid_openapi():

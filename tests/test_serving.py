@@ -14,8 +14,8 @@ import pytest
 import skops.io
 from scipy.special import expit
 
-from tests.support.commands import run_command, run_successfully
-from tests.support.shards import write_shards
+from testing.commands import run_command, run_successfully
+from testing.shards import write_shards
 
 TRUE_COEFFICIENTS = {"zeta": 0.02, "alpha": -1.0, "mid": 30.0}
 TRUE_INTERCEPT = -12.0

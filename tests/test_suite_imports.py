@@ -29,7 +29,10 @@ def is_in_experiments(name):
 
 @pytest.mark.parametrize(
     ("directories", "is_forbidden"),
-    [(["tests", "benchmarks", "docs", "experiments"], is_in_test_module), (["tests"], is_in_experiments)],
+    [
+        (["tests", "testing", "benchmarks", "docs", "experiments"], is_in_test_module),
+        (["tests", "testing"], is_in_experiments),
+    ],
     ids=["test modules", "experiments"],
 )
 def test_forbidden_modules_are_not_imported(directories, is_forbidden):

@@ -6,8 +6,8 @@ import concurrent.futures
 import pytest
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
-from detnewton.data.downloads import ReadAhead
-from detnewton.data.errors import DataUnavailableError
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.stores.downloads import ReadAhead
 
 
 class NativePanic(BaseException):

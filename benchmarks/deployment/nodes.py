@@ -77,7 +77,7 @@ def measure_usage():
 
 def instrument_workers(directory, host):
     """Print each assignment, first read, allocation, request and answer. After a retrain, evict the other hours."""
-    from detnewton.data.loading import SplitReader
+    from detnewton.loading.split_reader import SplitReader
     from detnewton.nodes.worker.service import WorkerService
     from tests.network_faults.faulty_worker import install_reply_filter
 

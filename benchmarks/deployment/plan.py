@@ -10,7 +10,7 @@ import msgspec
 
 from detnewton import Client
 from detnewton.config.deployment import load_config
-from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.security.credentials import read_token
 from detnewton.security.tokens import Role
 

@@ -115,7 +115,7 @@ def print_rounds(result, timelines, events):
             f"work {format_quantiles(durations.values())} ({max(durations, key=durations.get, default='-')})",
             *(f"{stage} {timings[stage]:.2f}" for stage in ("gather", "combine", "commit") if stage in timings),
             f"gap {overview['gap_estimate'] or 0:.0e} coverage {overview['coverage']:.3f}",
-            f"backups {summary['moved_split_count']} reopened {summary['reopen_count']}",
+            f"speculative tasks {summary['moved_split_count']} reopened {summary['reopen_count']}",
             f"MB {sent_bytes / 1e6:.1f} up {received_bytes / 1e6:.1f} down",
             summary["reason"] if overview["kind"] == "pooled" else "",
         )

@@ -6,7 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.deployment.plan import get_shard_name, get_snapshot_name, parse_snapshot_name
-from detnewton.data.names import SUCCESS_MARKER
+from detnewton.readers.names import SUCCESS_MARKER
 
 
 def evict_file(path):
@@ -26,7 +26,7 @@ def evict_other_hours(plan, host, snapshot):
 
 def write_files(plan, host, name, generated_hours):
     """Replace the files that `host` holds, and evict them from the page cache. Return their bytes."""
-    from detnewton.data.synthetic.files import write_shard
+    from detnewton.datasets.synthetic.files import write_shard
 
     def write_file(generated_hour, file):
         output_directory = plan.get_generated_path(host, name, generated_hour, file.shard_index).parent
@@ -59,7 +59,7 @@ def remove_series(plan, host, name):
 
 def count_file_rows(plan, name):
     """Return the rows of each file of one hour by its shard index. They are the same in every hour."""
-    from detnewton.data.synthetic.rows import compute_row_counts
+    from detnewton.datasets.synthetic.rows import compute_row_counts
 
     row_counts = compute_row_counts(plan.build_spec(name))
     return {file.shard_index: row_counts[file.shard_index] for file in plan.list_files(name, 0)}
@@ -67,8 +67,8 @@ def count_file_rows(plan, name):
 
 def hash_own_files(plan, host, name, generated_hours):
     """Return (generated hour, shard index, fingerprint, block list) for each first copy on `host`."""
-    from detnewton.data.fingerprint import hash_file
-    from detnewton.data.snapshots import resolve_uri
+    from detnewton.datasets.fingerprint import hash_file
+    from detnewton.datasets.snapshots import resolve_uri
 
     def hash_copy(generated_hour, shard_index):
         path = plan.get_generated_path(host, name, generated_hour, shard_index)
@@ -84,7 +84,7 @@ def hash_own_files(plan, host, name, generated_hours):
 
 def write_manifests(plan, name, hours, hashes=()):
     """`hashes` is empty, or has the rows of `hash_own_files` from all machines."""
-    from detnewton.data.manifest import BlockManifestEntry, write_manifest
+    from detnewton.datasets.manifest import BlockManifestEntry, write_manifest
     from detnewton.formats.settings import DataSettings
 
     row_counts, hashes_by_file = count_file_rows(plan, name), {tuple(row[:2]): row[2:] for row in hashes}

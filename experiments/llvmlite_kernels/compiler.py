@@ -1,7 +1,7 @@
 """Just-in-time compilation of kernels for this processor, with llvmlite.
 
 Compiling every kernel this way takes less time than loading Numba's cache, and leaves nothing on disk. See
-journal/kernel-compilation.md.
+journal/decisions/kernel-compilation.md.
 """
 
 import ctypes

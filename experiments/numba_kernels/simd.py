@@ -2,7 +2,8 @@
 
 LLVM lowers the vectors to whatever the processor has. The functions work only inside compiled code. An `index` is a
 flat index into a C-contiguous array, and is not checked. Numba's cache does not notice edits to this file: touch
-`explicit_simd.py` after changing it. See journal/gradient-kernel.md for the comparison with auto-vectorised loops.
+`explicit_simd.py` after changing it. See journal/decisions/gradient-kernel.md for the comparison with auto-vectorised
+loops.
 """
 
 import inspect

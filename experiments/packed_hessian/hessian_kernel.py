@@ -1,10 +1,13 @@
-"""A float32 Hessian from outer products of packed rows. It was no faster; see journal/train-roofline.md."""
+"""A float32 Hessian from outer products of packed rows.
+
+It was no faster; see journal/measurements/train-roofline.md.
+"""
 
 import numpy as np
 from numba import carray
 
-from detnewton.numerics.intrinsics import cast_address, prefetch_line
-from detnewton.numerics.kernels import compile_kernel
+from detnewton.numerics.jit.intrinsics import cast_address, prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel
 from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE
 from experiments.packed_hessian.matrix_intrinsics import (
     BLOCK_HEIGHT,

@@ -18,6 +18,7 @@ from detnewton.api import RoundOverview
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, TrainingSettings
 from detnewton.model import Model
+from detnewton.model.scoring import compute_probabilities
 from detnewton.numerics.blas_threads import limit_blas_threads
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.parallel import map_in_threads
@@ -27,7 +28,6 @@ from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.start import create_state
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update, apply_round
-from detnewton.scoring import compute_probabilities
 
 _CHUNK_ROW_COUNT = 32_768
 

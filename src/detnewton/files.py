@@ -8,7 +8,10 @@ from pathlib import Path
 from detnewton.errors import InputError
 
 is_sync_enabled = True
-"""False only in the nodes of a cluster whose state is deleted when it stops. See journal/command-start-up.md."""
+"""False only in the nodes of a cluster whose state is deleted when it stops.
+
+See journal/decisions/command-start-up.md.
+"""
 
 
 def sync_path(path: Path) -> None:

@@ -2,8 +2,8 @@
 
 import uuid
 
-from tests.support.commands import run_command
-from tests.support.shards import build_columns, write_columns
+from testing.commands import run_command
+from testing.shards import build_columns, write_columns
 
 
 def write_partition(directory, row_counts, seed, *, is_marked=True):

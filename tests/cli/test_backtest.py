@@ -8,13 +8,13 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
-from detnewton.data.listing import DataLocation
+from detnewton.datasets.listing import DataLocation
 from detnewton.errors import InputError
-from detnewton.nodes.coordinator.snapshot_range import list_snapshot_range
-from tests.support.commands import run_command
-from tests.support.metrics import compute_expected_metrics
-from tests.support.reference import read_dataset, solve_reference
-from tests.support.shards import build_columns, write_columns
+from detnewton.nodes.coordinator.inputs.snapshot_range import list_snapshot_range
+from testing.commands import run_command
+from testing.metrics import compute_expected_metrics
+from testing.reference import read_dataset, solve_reference
+from testing.shards import build_columns, write_columns
 
 FEATURE_NAMES = [f"x{index}" for index in range(5)]
 

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from acceptance.processes import is_running
 from detnewton import Model
-from tests.support.commands import run_command
-from tests.support.reference import compute_model_gap
-from tests.support.shards import build_columns, write_columns, write_shards
-from tests.support.waiting import wait_until
+from testing.commands import run_command
+from testing.reference import compute_model_gap
+from testing.shards import build_columns, write_columns, write_shards
+from testing.waiting import wait_until
 
 
 def publish_snapshot(cluster, snapshot):

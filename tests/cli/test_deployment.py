@@ -9,10 +9,10 @@ import tomli_w
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from tests.support.commands import run_command
-from tests.support.deployment import run_node
-from tests.support.reference import compute_model_gap
-from tests.support.shards import write_shards
+from testing.commands import run_command
+from testing.deployment import run_node
+from testing.reference import compute_model_gap
+from testing.shards import write_shards
 
 
 def test_nodes_from_init_train_over_tls(tmp_path):

@@ -6,11 +6,11 @@ import pytest
 
 from detnewton import Model
 from detnewton.errors import InputError
-from detnewton.export.evaluation import evaluate_files
-from detnewton.export.predictions import score_file
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings
-from tests.support.commands import run_command
-from tests.support.models import build_model
+from testing.commands import run_command
+from testing.models import build_model
 
 FRAME = pd.DataFrame({"x": np.arange(600) % 5, "id": np.arange(600) % 2, "w": 2.0, "label": np.arange(600) % 7 < 2})
 EMPTY_FRAMES = {

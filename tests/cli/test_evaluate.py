@@ -10,10 +10,10 @@ from sklearn.metrics import roc_auc_score
 
 from detnewton.numerics.margin_histogram import MarginHistogram
 from detnewton.numerics.metrics import compute_auc
-from tests.support.commands import run_command
-from tests.support.metrics import compute_expected_metrics
-from tests.support.models import build_model
-from tests.support.shards import build_columns, write_columns
+from testing.commands import run_command
+from testing.metrics import compute_expected_metrics
+from testing.models import build_model
+from testing.shards import build_columns, write_columns
 
 COLUMNS = build_columns(5000, feature_count=3)
 COLUMNS["x0"] = COLUMNS["x0"].round()

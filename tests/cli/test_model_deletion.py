@@ -3,8 +3,8 @@
 import pytest
 
 from detnewton.client import NotFoundError
-from tests.support.commands import run_command
-from tests.support.shards import build_columns, write_columns
+from testing.commands import run_command
+from testing.shards import build_columns, write_columns
 
 
 def test_deleted_model_leaves_the_status_and_can_be_trained_again(tmp_path, start_cluster):

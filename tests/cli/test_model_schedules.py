@@ -3,9 +3,9 @@
 import json
 
 from detnewton.client import Client
-from tests.support.commands import run_command
-from tests.support.shards import build_columns, write_columns
-from tests.support.waiting import wait_until
+from testing.commands import run_command
+from testing.shards import build_columns, write_columns
+from testing.waiting import wait_until
 
 NAMES = ["de", "fr"]
 SCHEDULES = [f"--set=models.{name}.schedule={{enabled=true, interval_seconds=0.2}}" for name in NAMES]

@@ -7,13 +7,13 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from detnewton.data.table_file import SPAN_ROW_COUNT
 from detnewton.errors import InputError
-from detnewton.export.evaluation import evaluate_files
-from detnewton.export.predictions import score_file
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings
+from detnewton.readers.table_file import SPAN_ROW_COUNT
+from testing.exports import load_onnx, load_skops
 from tests.cli.training import try_train_model
-from tests.support.exports import load_onnx, load_skops
 
 ROW_COUNT = 2 * SPAN_ROW_COUNT + 3
 

@@ -5,12 +5,12 @@ import json
 import numpy as np
 import pytest
 
+from testing.commands import run_command
+from testing.processes import run_process
+from testing.reference import Dataset, compute_gap, compute_model_gap, read_dataset
+from testing.shards import build_columns, write_columns
+from testing.waiting import wait_until
 from tests.cli.partitions import publish_snapshot, write_partition
-from tests.support.commands import run_command
-from tests.support.processes import run_process
-from tests.support.reference import Dataset, compute_gap, compute_model_gap, read_dataset
-from tests.support.shards import build_columns, write_columns
-from tests.support.waiting import wait_until
 
 
 def test_workers_leave_and_join_while_file_names_change_every_hour(tmp_path, start_cluster):

@@ -2,8 +2,8 @@
 
 import pytest
 
+from testing.reference import compute_model_gap
 from tests.cli.partitions import publish_snapshot, write_partition
-from tests.support.reference import compute_model_gap
 
 
 @pytest.mark.parametrize(("file_count", "expected_check"), [(26, "exact"), (70, "sampled")])

@@ -3,9 +3,9 @@
 import pytest
 
 from detnewton import Model
+from testing.commands import run_command
 from tests.cli.partitions import publish_snapshot, write_partition
 from tests.cli.training import train_model
-from tests.support.commands import run_command
 
 
 def write_snapshots(root, names):

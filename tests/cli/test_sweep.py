@@ -12,11 +12,11 @@ from detnewton.cluster.sweep import order_grid, train_candidates
 from detnewton.cluster.training import fetch_result
 from detnewton.errors import DetnewtonError
 from detnewton.numerics.sampling import sample_rows
-from tests.support.commands import run_command
-from tests.support.metrics import compute_expected_metrics
-from tests.support.models import build_model
-from tests.support.reference import Dataset, compute_gap, read_dataset, solve_reference
-from tests.support.shards import build_columns, write_columns, write_shards
+from testing.commands import run_command
+from testing.metrics import compute_expected_metrics
+from testing.models import build_model
+from testing.reference import Dataset, compute_gap, read_dataset, solve_reference
+from testing.shards import build_columns, write_columns, write_shards
 
 FEATURE_NAMES = [f"x{index}" for index in range(60)]
 

@@ -17,12 +17,12 @@ from pyarrow import fs
 
 from acceptance.processes import is_running
 from detnewton import Model
-from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.log.index import VersionIndex
+from testing.commands import COMMAND, run_command
+from testing.reference import compute_model_gap
+from testing.shards import build_columns, write_columns, write_shards
+from testing.waiting import wait_until
 from tests.cli.training import train_model
-from tests.support.commands import COMMAND, run_command
-from tests.support.reference import compute_model_gap
-from tests.support.shards import build_columns, write_columns, write_shards
-from tests.support.waiting import wait_until
 
 
 @pytest.fixture

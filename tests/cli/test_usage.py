@@ -14,8 +14,8 @@ from detnewton import Model
 from detnewton.cli import COMMANDS, build_parser
 from detnewton.cli.output import escape_text
 from detnewton.formats.settings import TrainingSettings
-from tests.support.commands import run_command
-from tests.support.shards import write_shards
+from testing.commands import run_command
+from testing.shards import write_shards
 
 
 def test_help_of_every_command_loads_no_heavy_library():

@@ -1,7 +1,7 @@
 """Runs `detnewton train`, and returns its model."""
 
 from detnewton import Model
-from tests.support.commands import run_command
+from testing.commands import run_command
 
 
 def train_model(shard_path, output_path, *options):

@@ -20,8 +20,8 @@ from detnewton.api import UNCONFIRMED_HEADER, Health
 from detnewton.client import CertificateError, NotFoundError, UnavailableError
 from detnewton.client.endpoint import HttpResponse
 from detnewton.client.failover import ReplicaPool
-from tests.support.commands import run_command
-from tests.support.waiting import wait_until
+from testing.commands import run_command
+from testing.waiting import wait_until
 
 TOKEN = "secret"
 

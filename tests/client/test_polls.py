@@ -11,9 +11,9 @@ from detnewton import Client
 from detnewton.api import HEARTBEAT_HEADER, HEARTBEAT_OPTION
 from detnewton.client.endpoint import Endpoint
 from detnewton.client.failover import SHORT_POLL_SECONDS
-from tests.support.http import send_request
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from testing.http import send_request
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 
 @pytest.fixture

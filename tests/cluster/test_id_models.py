@@ -7,11 +7,11 @@ from scipy.special import expit
 
 from detnewton.client import NotFoundError
 from detnewton.errors import DetnewtonError
-from tests.support.commands import run_audit, run_command
-from tests.support.id_rows import write_table
-from tests.support.retrains import run_retrain
-from tests.support.shards import write_columns
-from tests.support.waiting import wait_until
+from testing.commands import run_audit, run_command
+from testing.id_rows import write_table
+from testing.retrains import run_retrain
+from testing.shards import write_columns
+from testing.waiting import wait_until
 
 IDS = {"ids": ["ad", "page"]}
 

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.cluster import source
-from detnewton.data.listing import DataLocation, list_snapshot_files
-from detnewton.data.loading import SplitReader, SplitSource
-from detnewton.data.snapshots import find_files
+from detnewton.datasets.listing import DataLocation, list_snapshot_files
+from detnewton.datasets.snapshots import find_files
 from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.splits import Split
+from detnewton.loading.split_reader import SplitReader, SplitSource
 
 
 @pytest.mark.parametrize(("feature_count", "byte_count", "expected"), [(10, 1e7, 1), (400, 3.3e9, 8), (2000, 3.3e9, 2)])

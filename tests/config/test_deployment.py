@@ -6,9 +6,9 @@ import msgspec
 import pytest
 
 from detnewton.config.deployment import DeploymentConfig, load_config, reserve_columns, write_config
-from detnewton.data.loading import read_feature_names
-from detnewton.data.snapshots import find_files
+from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
+from detnewton.loading.split_reader import read_feature_names
 
 REFERENCE = (Path(__file__).parents[2] / "docs" / "reference.md").read_text()
 MINIMAL = """

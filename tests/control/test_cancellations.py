@@ -3,7 +3,7 @@
 import pytest
 
 from detnewton.control.commands import SkipSnapshots
-from detnewton.verdicts.ledger import Verdict
+from detnewton.validation.ledger import ValidationResult
 from tests.control.storage_world import REJECTED, StorageWorld, for_each_file_change, publish_hours
 
 
@@ -15,7 +15,7 @@ def world():
 @pytest.mark.parametrize("is_complete", [False, True])
 def test_cancellation_ends_a_shortened_window_and_its_repetition(world, is_complete):
     retrain_id = world.submit("hour-3")
-    verdicts = {"hour-0": Verdict("original", "unusable")}
+    verdicts = {"hour-0": ValidationResult("original", "unusable")}
     world.apply(SkipSnapshots(retrain_id, 1, verdicts, False, None, world.set_files("hour-3", skipped_hours=(0,))))
     world.set_files("hour-3")
     other_ids = [world.submit("hour-3", l2=1.0), world.submit("hour-3", publish=False)]

@@ -17,11 +17,11 @@ from detnewton.cluster.ports import PortReservations
 from detnewton.security.credentials import read_token
 from detnewton.security.tls import create_client_context
 from detnewton.security.tokens import Role
-from tests.support.commands import run_command
-from tests.support.processes import run_process
-from tests.support.reference import compute_model_gap
-from tests.support.rolling_deployment import reserve_port_pair
-from tests.support.shards import build_columns, write_columns
+from testing.commands import run_command
+from testing.processes import run_process
+from testing.reference import compute_model_gap
+from testing.rolling_deployment import reserve_port_pair
+from testing.shards import build_columns, write_columns
 
 REPOSITORY = Path(__file__).parents[2]
 GUIDE = (REPOSITORY / "docs" / "deployment.md").read_text()

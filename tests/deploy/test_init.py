@@ -4,7 +4,7 @@ import pytest
 
 from detnewton.config.deployment import load_config
 from detnewton.security.credentials import load_worker_credentials
-from tests.support.commands import run_command
+from testing.commands import run_command
 
 
 def run_init(directory, options):

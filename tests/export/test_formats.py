@@ -9,9 +9,9 @@ import skops.io
 from scipy.special import expit
 
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.export.formats import ExportFormat, export_model
-from detnewton.export.verification import verify_scores
-from tests.support.models import build_model
+from detnewton.model.export.formats import ExportFormat, export_model
+from detnewton.model.export.verification import verify_scores
+from testing.models import build_model
 
 # The first column has mean 1e6 and deviation 0.01, which float32 cannot resolve.
 MODEL = build_model(coefficients=[100.1, -1.5, 0.0], intercept=-100.1e6 - 8, offset_column="position")

@@ -10,14 +10,14 @@ import pyarrow.parquet as pq
 import pytest
 from scipy.special import expit
 
-from detnewton.data.errors import DataUnavailableError
 from detnewton.errors import InputError
-from detnewton.export.evaluation import evaluate_files
-from detnewton.export.predictions import score_file
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import CsvDialect, DataSettings
-from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.terms import sum_terms
-from tests.support.models import build_encoded_model, build_model
+from detnewton.model.encoding import Encoding, InputColumn
+from detnewton.model.terms import sum_terms
+from detnewton.readers.errors import DataUnavailableError
+from testing.models import build_encoded_model, build_model
 
 FEATURE_NAMES = [f"f{index}" for index in range(20)]
 MODEL = build_model(feature_names=FEATURE_NAMES, coefficients=np.linspace(-1, 1, 20).tolist(), offset_column="position")
@@ -190,7 +190,7 @@ def test_file_that_is_replaced_while_it_is_scored_is_an_error(tmp_path, monkeypa
             correction.rename(path)
         return margins
 
-    monkeypatch.setattr("detnewton.export.predictions.sum_terms", replace_and_sum)
+    monkeypatch.setattr("detnewton.evaluation.predictions.sum_terms", replace_and_sum)
     with pytest.raises(DataUnavailableError, match="changed while it was being read"):
         if command == "predict":
             score_file(SINGLE_FEATURE_MODEL, str(path), None)
@@ -200,8 +200,8 @@ def test_file_that_is_replaced_while_it_is_scored_is_an_error(tmp_path, monkeypa
 
 @pytest.mark.parametrize("empty_row_count", [3, 300])
 def test_empty_rows_that_the_model_cannot_score_are_omitted_only_at_the_end(tmp_path, monkeypatch, empty_row_count):
-    monkeypatch.setattr("detnewton.data.csv_rows._BLOCK_BYTES", 37)
-    monkeypatch.setattr("detnewton.data.csv_rows._LOOKAHEAD_BYTES", 30)
+    monkeypatch.setattr("detnewton.readers.csv.rows._BLOCK_BYTES", 37)
+    monkeypatch.setattr("detnewton.readers.csv.rows._LOOKAHEAD_BYTES", 30)
     (path := tmp_path / "rows.csv").write_text(content := "x,id\n" + "1,a\n" * 50 + ",\r\n" * empty_row_count)
     assert score_file(SINGLE_FEATURE_MODEL, str(path), None) == 50
     path.write_text(content + "2,b\n")
@@ -219,7 +219,7 @@ def test_hard_link_to_a_file_that_is_being_scored_is_no_change(tmp_path, monkeyp
             os.link(path, tmp_path / "backup")
         return sum_terms(*arguments)
 
-    monkeypatch.setattr("detnewton.export.predictions.sum_terms", link_and_sum)
+    monkeypatch.setattr("detnewton.evaluation.predictions.sum_terms", link_and_sum)
     assert score_file(SINGLE_FEATURE_MODEL, str(path), None) == 1
 
 

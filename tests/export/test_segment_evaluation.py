@@ -9,13 +9,13 @@ import pytest
 from scipy.special import expit
 
 from detnewton.errors import InputError
-from detnewton.export import scored_rows, segment_index, segment_reports
-from detnewton.export.evaluation import evaluate_files
+from detnewton.evaluation import scored_rows, segment_index, segment_reports
+from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
-from tests.support.commands import run_command
-from tests.support.models import build_model
-from tests.support.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
-from tests.support.shards import build_columns, write_columns
+from testing.commands import run_command
+from testing.models import build_model
+from testing.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
+from testing.shards import build_columns, write_columns
 
 MODEL = build_model(feature_names=["x0", "x1"], coefficients=[0.8, 0.4], intercept=-1.5, label="label")
 BASELINE = build_model(feature_names=["x2"], coefficients=[-0.3], intercept=-1.0, label="label")

@@ -14,7 +14,7 @@ from pathlib import Path
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from tests.faults.harness import delayed_models, interrupted_changes, lost_site, membership
-from tests.faults.harness.schedule import add_backups, add_terminations, draw_episodes, prolong_faults
+from tests.faults.harness.schedule import add_speculative_tasks, add_terminations, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 SCENARIO_OPTIONS = membership.SCENARIO_OPTIONS | interrupted_changes.SCENARIO_OPTIONS | lost_site.SCENARIO_OPTIONS
@@ -44,7 +44,7 @@ def parse_arguments():
 def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count, has_ids, has_models, has_summaries):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
-    episodes = prolong_faults(add_backups(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
+    episodes = prolong_faults(add_speculative_tasks(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
 
     async def run_episodes(trial):

@@ -16,10 +16,15 @@ BROKEN_BUILDS = [
     (defects.serve_stale_reads, scenarios.isolate_follower, "P4", "started after version"),
     (defects.round_step_to_float32, scenarios.run_two_retrains, "P5", "the step of version"),
     (defects.round_model_to_float32, scenarios.run_two_retrains, "P5", "the model of version"),
-    (defects.count_redundant_backups, scenarios.answer_from_primary_and_backup, "P1", "counts a row twice"),
+    (
+        defects.count_redundant_speculative_tasks,
+        scenarios.answer_from_primary_and_speculative_task,
+        "P1",
+        "counts a row twice",
+    ),
     (defects.overstate_coverage, scenarios.retrain_without_reader_of_8_percent, "P3", "declares coverage 1.0"),
 ]
-POOL_DEFECTS = (defects.count_redundant_backups, defects.overstate_coverage)
+POOL_DEFECTS = (defects.count_redundant_speculative_tasks, defects.overstate_coverage)
 AUDITED_DEFECTS = (
     defects.remove_duplicate_check,
     defects.commit_at_89_percent,

@@ -6,11 +6,11 @@ from functools import partial
 
 import pytest
 
+from testing.commands import run_command
+from testing.deployment import run_deployment
 from tests.faults.harness import defects, delayed_models
-from tests.faults.harness.schedule import add_backups, draw_episodes
+from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
-from tests.support.commands import run_command
-from tests.support.deployment import run_deployment
 
 EPISODE_COUNT = 2
 
@@ -18,7 +18,7 @@ EPISODE_COUNT = 2
 def test_seeded_faults_violate_no_promise_of_any_model(tmp_path):
     async def run_episodes(trial):
         trial.use_models()
-        await trial.run_episodes(itertools.islice(add_backups(draw_episodes(7, 3), 7), EPISODE_COUNT))
+        await trial.run_episodes(itertools.islice(add_speculative_tasks(draw_episodes(7, 3), 7), EPISODE_COUNT))
 
     result = run_passing_trial(tmp_path, run_episodes, seed=7, has_pool=True)
     assert result.findings.counts["interleaved rounds"]

@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from detnewton.data.loading import SplitReader
+from detnewton.loading.split_reader import SplitReader
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.cluster import POOL
 from tests.faults.harness.history import PRELOAD_ROLE, RECALLED_ROLE

@@ -2,9 +2,9 @@
 
 import itertools
 
-from detnewton.retrain import collector
+from detnewton.training.retrain import collector
 from tests.faults.harness import defects, scenarios
-from tests.faults.harness.schedule import add_backups, draw_episodes
+from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
 
 EPISODE_COUNT = 2
@@ -14,7 +14,7 @@ SEED = 4
 def test_seeded_faults_violate_no_promise(tmp_path):
     async def run_episodes(trial):
         trial.use_ids()
-        await trial.run_episodes(itertools.islice(add_backups(draw_episodes(SEED, 3), SEED), EPISODE_COUNT))
+        await trial.run_episodes(itertools.islice(add_speculative_tasks(draw_episodes(SEED, 3), SEED), EPISODE_COUNT))
 
     result = run_passing_trial(tmp_path, run_episodes, seed=SEED, has_pool=True)
     assert result.findings.counts["published models"] > EPISODE_COUNT and result.history.download_count
@@ -36,17 +36,17 @@ def test_checker_catches_a_wrong_step_and_a_wrong_sum(tmp_path):
     assert "P5" in violations["audit"][0]
 
 
-def count_backups_at_once():
+def count_speculative_tasks_at_once():
     collector._MAX_PENDING_ID_BYTES = 0
 
 
-def test_backup_beyond_the_leaders_memory_replaces_its_primary_and_a_lost_shard_is_declared(tmp_path):
+def test_speculative_task_beyond_the_leaders_memory_replaces_its_primary_and_a_lost_shard_is_declared(tmp_path):
     async def run_scenarios(trial):
         trial.use_ids()
-        retrain_id, replies = await scenarios.answer_from_primary_and_backup(trial)
+        retrain_id, replies = await scenarios.answer_from_primary_and_speculative_task(trial)
         assert replies == ["accepted", "stale_allocation"]
         await trial.clients.wait_for_retrain(retrain_id)
         await scenarios.retrain_without_reader_of_8_percent(trial)
 
-    result = run_passing_trial(tmp_path, run_scenarios, has_pool=True, install_defect=count_backups_at_once)
+    result = run_passing_trial(tmp_path, run_scenarios, has_pool=True, install_defect=count_speculative_tasks_at_once)
     assert result.findings.counts["published models with missing shards"]

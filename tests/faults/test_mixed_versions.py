@@ -62,5 +62,5 @@ def test_rolling_upgrade_violates_no_promise_and_raises_the_cluster_version_last
         await wait_until(is_version_raised, "every replica has the next cluster_version")
         await restart_nodes(trial, [await trial.clients.find_leader()], install_next_release)
 
-    monkeypatch.setattr("tests.support.commands.COMMAND", NEXT_RELEASE_COMMAND)  # For the audit.
+    monkeypatch.setattr("testing.commands.COMMAND", NEXT_RELEASE_COMMAND)  # For the audit.
     run_passing_trial(tmp_path, upgrade_cluster)

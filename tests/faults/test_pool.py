@@ -1,4 +1,4 @@
-"""Backups and repeated parts in a pool. Every trial is also checked against all promises."""
+"""Speculative tasks and repeated parts in a pool. Every trial is also checked against all promises."""
 
 import asyncio
 import contextlib
@@ -9,25 +9,25 @@ from tests.faults.harness import faults, scenarios
 from tests.faults.harness.cluster import POOL, RESTRICTED_READERS
 from tests.faults.harness.history import ACCEPTED, ANSWERED_ROLE
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import BackupStage, Stage
+from tests.faults.harness.stages import SpeculationStage, Stage
 from tests.faults.harness.trial import run_passing_trial
 from tests.faults.harness.waiting import wait_until
 from tests.faults.harness.worker_links import MessageFault
 
 
 def run_complete_trial(directory, scenario):
-    """Run a trial in which backups start, and every published model has all rows."""
+    """Run a trial in which speculative tasks start, and every published model has all rows."""
     result = run_passing_trial(directory, scenario, has_pool=True)
     counts = result.findings.counts
-    assert counts["splits with backups"] > 0
+    assert counts["splits with speculative tasks"] > 0
     assert counts["published models"] > 0 == counts["published models with missing shards"]
     return result
 
 
-def test_primary_and_backup_both_answer_in_either_order(tmp_path):
+def test_primary_and_speculative_task_both_answer_in_either_order(tmp_path):
     async def answer_in_both_orders(trial):
         for is_primary_first, second_reply in ((True, "duplicate_shard"), (False, ACCEPTED)):
-            retrain_id, replies = await scenarios.answer_from_primary_and_backup(trial, is_primary_first)
+            retrain_id, replies = await scenarios.answer_from_primary_and_speculative_task(trial, is_primary_first)
             await trial.clients.wait_for_retrain(retrain_id)
             assert replies == [ACCEPTED, second_reply]
 
@@ -77,7 +77,7 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
         await trial.clients.wait_for_retrain(retrain_id)
 
     def is_part_of_another_worker(node, message):
-        """While these are held, no worker is idle, so none backs up the splits or takes them over."""
+        """While these are held, no worker is idle, so none evaluates the splits speculatively or takes them over."""
         return node in POOL and node != worker and message["type"] == "Submission"
 
     async def restart_before_acceptance(trial):
@@ -102,11 +102,11 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
     run_passing_trial(tmp_path, restart_twice, has_pool=True)
 
 
-@pytest.mark.parametrize("stage", BackupStage, ids=lambda stage: stage.name.lower())
-def test_leader_fails_while_backups_run(tmp_path, stage):
-    """The primary never learns of the backups. One leader is killed, and the next is paused and returns."""
+@pytest.mark.parametrize("stage", SpeculationStage, ids=lambda stage: stage.name.lower())
+def test_leader_fails_while_speculative_tasks_run(tmp_path, stage):
+    """The primary never learns of the speculative tasks. One leader is killed, and the next is paused and returns."""
 
-    async def fail_leaders_during_backups(trial):
+    async def fail_leaders_during_speculative_tasks(trial):
         cluster = trial.cluster
         trial.start_retrains()
         for inject_fault in (faults.kill_node, faults.pause_node):
@@ -119,7 +119,7 @@ def test_leader_fails_while_backups_run(tmp_path, stage):
                 await trial.wait_for_versions(2)
             await trial.wait_until_healthy()
 
-    assert run_complete_trial(tmp_path, fail_leaders_during_backups).findings.counts["leader changes"] >= 2
+    assert run_complete_trial(tmp_path, fail_leaders_during_speculative_tasks).findings.counts["leader changes"] >= 2
 
 
 def test_paused_worker_returns_with_a_stale_allocation(tmp_path):
@@ -216,7 +216,7 @@ def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
             parts = (part for message in messages if message["tag"][1] == round_number for part in message["parts"])
             return {index for splits, *_ in parts for index in splits}
 
-        # A disconnected worker's splits go to successors, so no backup needs to start.
+        # A disconnected worker's splits go to successors, so no speculative task needs to start.
         survivors = trial.cluster.workers.keys() - site_workers
         lost_splits = collect_sent_splits(site_workers, 2) - collect_sent_splits(survivors, 2)
         assert lost_splits and lost_splits <= collect_sent_splits(survivors, 3)

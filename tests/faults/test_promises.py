@@ -2,6 +2,7 @@
 
 import asyncio
 
+from testing.commands import run_command
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.history import Kind
@@ -9,7 +10,6 @@ from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial
 from tests.faults.harness.worker_links import MessageFault
-from tests.support.commands import run_command
 
 
 def test_p1_round_combines_only_its_own_contributions_once_each(tmp_path):

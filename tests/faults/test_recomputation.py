@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from testing.commands import run_command
+from testing.shards import write_columns
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.checker import STEP_TOLERANCE
@@ -18,8 +20,6 @@ from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial, run_trial
 from tests.faults.harness.waiting import wait_until
-from tests.support.commands import run_command
-from tests.support.shards import write_columns
 
 CURVATURES = ["determinantal", "mean", "raw-determinant", "corrected-mean", "lbfgs", "reference-bfgs", "pooled", "auto"]
 ROUND_LIMIT = 12

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from tests.faults.harness.schedule import REPLICA_FAULTS, STAGED_FAULTS, add_backups, draw_episodes
+from tests.faults.harness.schedule import REPLICA_FAULTS, STAGED_FAULTS, add_speculative_tasks, draw_episodes
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial
 
@@ -16,7 +16,7 @@ EPISODE_COUNT = 4
 )
 def test_seeded_faults_violate_no_promise(tmp_path, replica_count, seed, has_pool):
     episodes = draw_episodes(seed, replica_count)
-    episodes = list(itertools.islice(add_backups(episodes, seed) if has_pool else episodes, EPISODE_COUNT))
+    episodes = list(itertools.islice(add_speculative_tasks(episodes, seed) if has_pool else episodes, EPISODE_COUNT))
     result = run_passing_trial(
         tmp_path, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed, has_pool=has_pool
     )

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tests.faults.harness import faults
-from tests.faults.harness.schedule import add_backups, draw_episodes
+from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial
 
@@ -13,7 +13,7 @@ from tests.faults.harness.trial import run_passing_trial
 @pytest.mark.parametrize(("seed", "has_pool"), [(5, False), (6, True)])
 def test_seeded_faults_violate_no_promise_beyond_memory(tmp_path, seed, has_pool):
     episodes = draw_episodes(seed, 3)
-    episodes = list(itertools.islice(add_backups(episodes, seed) if has_pool else episodes, 3))
+    episodes = list(itertools.islice(add_speculative_tasks(episodes, seed) if has_pool else episodes, 3))
     result = run_passing_trial(
         tmp_path, lambda trial: trial.run_episodes(episodes), seed=seed, has_pool=has_pool, has_summaries=True
     )

@@ -8,10 +8,10 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
-from detnewton.data.synthetic.rows import generate_shard
-from detnewton.data.synthetic.spec import SyntheticSpec
-from tests.support.commands import run_command
-from tests.support.id_rows import build_id_table, write_table
+from detnewton.datasets.synthetic.rows import generate_shard
+from detnewton.datasets.synthetic.spec import SyntheticSpec
+from testing.commands import run_command
+from testing.id_rows import build_id_table, write_table
 
 OPTIONS = ["--ids", "site,ad,t*", "--cross", "site:tags", "--bucket", "price", "--id-l2", "0.01", "--workers", 2]
 

@@ -17,9 +17,9 @@ from detnewton.id_optimizer.state import StepKind
 from detnewton.id_optimizer.task import build_id_task
 from detnewton.id_optimizer.update import apply_id_round
 from detnewton.numerics.metrics import compute_entropy
-from detnewton.optimizer.column_modes import ColumnModes
-from detnewton.verdicts.default_values import build_id_profiles
-from tests.support.id_problems import (
+from detnewton.optimizer.statistics.column_modes import ColumnModes
+from detnewton.validation.default_values import build_id_profiles
+from testing.id_problems import (
     ExplicitObjective,
     build_field_matrix,
     build_parts,

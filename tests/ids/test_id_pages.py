@@ -5,11 +5,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data import id_blocks
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DataSettings
-from detnewton.ids.cells import compute_item_keys, convert_cells
-from tests.support.id_rows import load_chunks, write_table
+from detnewton.loading import id_blocks
+from detnewton.model.ids.cells import compute_item_keys, convert_cells
+from testing.id_rows import load_chunks, write_table
 
 SETTINGS = DataSettings(ids=("id*",), cross=("id_text:id_long",))
 TEXTS = [

@@ -11,16 +11,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from detnewton.cell_text import AMBIGUOUS_MARKERS, NULL_MARKERS
 from detnewton.errors import CellError
-from detnewton.ids.cells import NUMPY_HASHER, compute_item_keys, convert_cells
-from detnewton.ids.fields import expand_items
-from detnewton.ids.keys import cross_keys
-from detnewton.ids.table import IdTable, encode_table
+from detnewton.model.categories import canonicalize_category
+from detnewton.model.cell_text import AMBIGUOUS_MARKERS, NULL_MARKERS
+from detnewton.model.encoding import CategoryType
+from detnewton.model.ids.cells import NUMPY_HASHER, compute_item_keys, convert_cells
+from detnewton.model.ids.fields import expand_items
+from detnewton.model.ids.keys import cross_keys
+from detnewton.model.ids.table import IdTable, encode_table
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
 from detnewton.numerics.native import call_kernel
-from detnewton.objective.categories import canonicalize_category
-from detnewton.objective.encoding import CategoryType
 
 INTEGERS = [
     0,

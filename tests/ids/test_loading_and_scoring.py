@@ -16,13 +16,13 @@ import pytest
 from scipy import sparse
 
 from detnewton import InputError, Model
-from detnewton.data.chunks import summarize_split
-from detnewton.data.id_blocks import SnapshotDictionaries
-from detnewton.export.formats import export_model
-from detnewton.export.predictions import score_file
+from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings, TrainingSettings
+from detnewton.loading.chunks import summarize_split
+from detnewton.loading.id_blocks import SnapshotDictionaries
+from detnewton.model.export.formats import export_model
 from detnewton.objective.buckets import SampleSum, assign_edges, choose_edges
-from tests.support.id_rows import (
+from testing.id_rows import (
     VECTOR_LENGTH,
     VECTOR_TYPE,
     build_id_table,

@@ -19,7 +19,7 @@ import msgspec
 
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.nodes.transport.uplink import Uplink
-from detnewton.retrain.messages import Submission
+from detnewton.training.retrain.messages import Submission
 
 
 def install_reply_filter(get_delays):

@@ -12,7 +12,7 @@ from detnewton.api import Health
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.data.listing import DataLocation
+from detnewton.datasets.listing import DataLocation
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
@@ -24,14 +24,14 @@ from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
-from detnewton.retrain.messages import Assignment, Part, RoundRequest, RoundTag, Submission
-from detnewton.scheduler.messages import Allocation, Holding, Inventory, Task, TaskRole, WorkerProgress
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
-from tests.support.servers import serve_application
-from tests.support.waiting import wait_until_async
+from detnewton.training.retrain.messages import Assignment, Part, RoundRequest, RoundTag, Submission
+from detnewton.training.scheduler.messages import Allocation, FileInventory, Inventory, Task, TaskRole, WorkerProgress
+from testing.servers import serve_application
+from testing.waiting import wait_until_async
 
 
 def build_assignment(epoch=1, snapshot="hour-0", **settings):
@@ -50,7 +50,9 @@ def build_allocation(worker, split_indices, number=1, epoch=1):
 
 
 def build_inventory(worker, files=None, **fields):
-    return Inventory(retrain_id="retrain", assignment_number=0, worker=worker, holdings=[Holding(files)], **fields)
+    return Inventory(
+        retrain_id="retrain", assignment_number=0, worker=worker, file_inventories=[FileInventory(files)], **fields
+    )
 
 
 def build_request(

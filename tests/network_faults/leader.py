@@ -2,16 +2,16 @@
 
 import time
 
-from detnewton.data.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
+from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import ShardExpectation
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Measure, Reply
-from detnewton.retrain.machine import RetrainMachine, RetrainStart
-from detnewton.retrain.messages import Rejection
-from detnewton.scheduler.planning import Planner
+from detnewton.training.retrain.instructions import Allocate, Broadcast, CloseRound, Measure, Reply
+from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.training.retrain.messages import Rejection
+from detnewton.training.scheduler.planning import Planner
+from testing.waiting import wait_until_async
 from tests.network_faults.harness import RecordingReplica
-from tests.support.waiting import wait_until_async
 
 
 class InMemoryLeader(RecordingReplica):

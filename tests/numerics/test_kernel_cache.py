@@ -6,7 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from detnewton.numerics import compilation, native
+from detnewton.numerics import native
+from detnewton.numerics.jit import compilation
 
 PROGRAM = """
 import sys, numpy as np

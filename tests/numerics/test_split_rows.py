@@ -16,8 +16,8 @@ from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
-from detnewton.optimizer import row_sample
 from detnewton.optimizer.reference import Reference
+from detnewton.optimizer.statistics import row_sample
 from detnewton.optimizer.task import Frame, RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 

@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 from detnewton.observability.metrics import CoordinatorMetrics, ReplicaReadings
-from tests.support.http import send_request
-from tests.support.prometheus import parse_samples
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from testing.http import send_request
+from testing.prometheus import parse_samples
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 

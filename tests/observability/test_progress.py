@@ -4,12 +4,12 @@ import pytest
 
 from detnewton.formats.reports import MoveCause, WorkerState
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.progress import ProgressReporter
-from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
-from detnewton.scheduler.workers import Worker
-from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
-from tests.retrain.simulated_worker import FULL_SHARE_BYTES
-from tests.retrain.warm_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
+from detnewton.training.retrain.progress import ProgressReporter
+from detnewton.training.scheduler.messages import FileInventory, Inventory, SplitFailure
+from detnewton.training.scheduler.workers import Worker
+from tests.training.faults import DeadWorkers, LoadFailures, UnreachableWorkers
+from tests.training.simulated_worker import FULL_SHARE_BYTES
+from tests.training.warm_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
 
 
 class DeathAfterAnswer(DeadWorkers):
@@ -57,12 +57,12 @@ def test_worker_whose_splits_are_excluded_is_still_failed_when_the_last_round_ha
 )
 def test_input_error_in_listed_files_is_no_worker_failure(files, is_input_error, is_failed):
     worker = Worker("worker-0", "default", None)
-    worker.is_connected, worker.holdings = True, [Holding(files)]
+    worker.is_connected, worker.file_inventories = True, [FileInventory(files)]
     worker.inventory = Inventory(
         retrain_id="id",
         assignment_number=1,
         worker=worker.name,
-        holdings=["digest"],
+        file_inventories=["digest"],
         error="cause",
         is_input_error=is_input_error,
     )

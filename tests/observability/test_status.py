@@ -8,13 +8,13 @@ from moto.server import ThreadedMotoServer
 
 from detnewton import Client
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator.expected_workers import SAVE_INTERVAL_SECONDS
-from tests.support.commands import run_command
-from tests.support.deployment import run_deployment, run_node
-from tests.support.object_store import BUCKET, HOST, StoreProxy, create_client, format_uri
-from tests.support.processes import run_process
-from tests.support.shards import write_shards
-from tests.support.waiting import wait_until
+from detnewton.nodes.coordinator.leadership.expected_workers import SAVE_INTERVAL_SECONDS
+from testing.commands import run_command
+from testing.deployment import run_deployment, run_node
+from testing.object_store import BUCKET, HOST, StoreProxy, create_client, format_uri
+from testing.processes import run_process
+from testing.shards import write_shards
+from testing.waiting import wait_until
 
 
 def count_workers(client):

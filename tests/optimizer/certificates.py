@@ -4,7 +4,7 @@ import numpy as np
 from scipy.linalg import eigh
 from scipy.special import expit
 
-from detnewton.optimizer.convergence import compute_floor
+from detnewton.optimizer.accuracy.convergence import compute_floor
 from detnewton.optimizer.reference import CurvatureModel
 
 

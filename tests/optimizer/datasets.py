@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from detnewton.data.synthetic.spec import SyntheticSpec
+from detnewton.datasets.synthetic.spec import SyntheticSpec
 from tests.differential import plain_newton
 from tests.optimizer.driver import Driver, Shard, generate_shards
-from tests.retrain.datasets import generate_rows
+from tests.training.datasets import generate_rows
 
 __all__ = ["assert_optimal", "generate_hour", "generate_rows", "split_rows", "train_optimal"]
 

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from detnewton.data.synthetic.rows import generate_shard
+from detnewton.datasets.synthetic.rows import generate_shard
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from detnewton.numerics.split_rows import build_split_rows
-from detnewton.optimizer.convergence import bound_sampled_gap
+from detnewton.optimizer.accuracy.convergence import bound_sampled_gap
 from detnewton.optimizer.in_memory import InMemoryWorkers
 from detnewton.optimizer.missing_splits import build_candidate
 from detnewton.optimizer.reference import CurvatureModel

@@ -7,7 +7,7 @@ import pytest
 from scipy.special import expit
 
 from benchmarks.verification import estimate_model_gap
-from detnewton.data.synthetic.spec import Layout
+from detnewton.datasets.synthetic.spec import Layout
 from detnewton.optimizer.in_memory import InMemorySplit, InMemoryWorkers
 from tests.optimizer.datasets import assert_optimal, generate_hour
 from tests.optimizer.driver import Driver, Shard

@@ -11,7 +11,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.hessian import HessianBuilder
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer import local_hessian
-from detnewton.optimizer.convergence import bound_gap, compute_floor
+from detnewton.optimizer.accuracy.convergence import bound_gap, compute_floor
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.task import Term
 from tests.optimizer.certificates import check_certificates

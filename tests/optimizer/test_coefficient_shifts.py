@@ -8,7 +8,8 @@ from scipy.special import expit
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.numerics.split_rows import build_split_rows
-from detnewton.optimizer import scoring_error, worker_step
+from detnewton.optimizer import worker_step
+from detnewton.optimizer.accuracy import scoring_error
 from detnewton.optimizer.request import build_task
 from tests.optimizer.datasets import assert_optimal, split_rows
 from tests.optimizer.documented_replay import assert_documented_replay
@@ -83,7 +84,7 @@ def test_scoring_retries_do_not_return_to_one_quantized_point(seed):
     assert_documented_replay(result.rounds)
 
 
-def test_the_sample_for_shifts_does_not_grow_with_the_rows_of_a_backup_worker():
+def test_the_sample_for_shifts_does_not_grow_with_the_rows_of_a_speculative_worker():
     """The row count of a worker without primary splits is 0."""
     features, labels = generate_rate_rows()
     rounds = Driver().run_retrain(split_rows(features, labels, 1)).rounds

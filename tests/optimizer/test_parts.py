@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.verification import estimate_model_gap
-from detnewton.data.synthetic.spec import Layout
+from detnewton.datasets.synthetic.spec import Layout
 from detnewton.formats.codec import encode_value
 from detnewton.optimizer.replay import verify_step
 from detnewton.optimizer.request import build_task

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from detnewton.data.synthetic.spec import Layout
+from detnewton.datasets.synthetic.spec import Layout
 from detnewton.errors import AuditError
 from detnewton.formats.codec import encode_value
 from detnewton.optimizer.replay import verify_step

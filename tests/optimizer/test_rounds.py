@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.verification import estimate_model_gap
-from detnewton.data.synthetic.spec import Layout, ShardSizes
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import Curvature
 from tests.optimizer.datasets import assert_optimal, generate_hour

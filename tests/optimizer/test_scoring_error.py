@@ -7,7 +7,7 @@ from scipy.special import expit
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.summation_orders import list_column_orders, list_orders
-from detnewton.optimizer import scoring_error
+from detnewton.optimizer.accuracy import scoring_error
 from detnewton.optimizer.start import create_state, restart_optimizer
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
 from tests.optimizer.documented_replay import assert_documented_replay

@@ -7,11 +7,11 @@ from scipy.special import expit
 
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.split_rows import SegmentColumn, build_split_rows
-from detnewton.optimizer.loss_sums import LossField, combine_losses
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.request import build_task
-from detnewton.optimizer.segment_sums import sum_named_segments
-from detnewton.optimizer.snapshot_sums import SnapshotQuery
+from detnewton.optimizer.statistics.loss_sums import LossField, combine_losses
+from detnewton.optimizer.statistics.segment_sums import sum_named_segments
+from detnewton.optimizer.statistics.snapshot_sums import SnapshotQuery
 from detnewton.optimizer.summaries import sampling_error
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.rows import SummarizedRows

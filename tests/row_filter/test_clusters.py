@@ -5,10 +5,10 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from tests.support.cluster import run_cluster
-from tests.support.filtered_rows import generate_columns, write_parts
-from tests.support.known_issues import check_expectation, expect_known_issue
-from tests.support.reference import Dataset, compute_gap
+from testing.cluster import run_cluster
+from testing.filtered_rows import generate_columns, write_parts
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.reference import Dataset, compute_gap
 
 CODE = "__import__('os').system('false'); DROP TABLE rows; -- /* {0} %s \\"
 FEATURES = ["x0", "x1", "x2", "x3", "x4"]

@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.support.commands import run_command
-from tests.support.filtered_rows import assert_same_model, compute_gap, generate_columns, train_model, write_parts
+from testing.commands import run_command
+from testing.filtered_rows import assert_same_model, compute_gap, generate_columns, train_model, write_parts
 
 CONDITION = "country = 'de' AND click = 1"
 

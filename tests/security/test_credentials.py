@@ -15,7 +15,6 @@ import tomli_w
 
 from detnewton.config.security import SecurityConfig
 from detnewton.errors import InputError
-from detnewton.retrain.messages import WorkerIdentity
 from detnewton.security import certificates
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import (
@@ -26,7 +25,8 @@ from detnewton.security.credentials import (
 )
 from detnewton.security.tls import create_client_context, create_server_context, validate_token_destination
 from detnewton.security.tokens import PoolClaims, RelayClaims, Role, WorkerClaims
-from tests.support.commands import run_command
+from detnewton.training.retrain.messages import WorkerIdentity
+from testing.commands import run_command
 
 
 def create_deployment(directory):

@@ -10,9 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.commands import COMMAND, run_command
-from tests.support.processes import run_process
-from tests.support.waiting import wait_until
+from testing.commands import COMMAND, run_command
+from testing.processes import run_process
+from testing.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

@@ -9,8 +9,8 @@ from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, read_token
 from detnewton.security.rotation import ROTATION_TARGETS, RotationPhase, rotate_authority
 from detnewton.security.tokens import Role
-from tests.support.rolling_deployment import run_rolling_deployment
-from tests.support.shards import write_shards
+from testing.rolling_deployment import run_rolling_deployment
+from testing.shards import write_shards
 
 REPLICA_HOSTS = {"a": ["127.0.0.1"]}
 

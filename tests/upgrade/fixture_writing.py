@@ -1,4 +1,4 @@
-"""What the scripts `write_release_*.py` share. It imports `detnewton` and `tests.support` from a release."""
+"""What the scripts `write_release_*.py` share. It imports `detnewton` and `testing` from a release."""
 
 import contextlib
 import json
@@ -10,9 +10,9 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from tests.support.cluster import RunningCluster
-from tests.support.commands import COMMAND, run_command
-from tests.support.http import send_request
+from testing.cluster import RunningCluster
+from testing.commands import COMMAND, run_command
+from testing.http import send_request
 
 ROW_COUNTS = {"shard-0": 700, "shard-1": 700, "shard-2": 700, "shard-3": 700, "small": 200}
 SCHEDULE = {"enabled": True, "interval_seconds": 0.5, "marker": "_READY", "preload_seconds": 0}

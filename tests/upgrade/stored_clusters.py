@@ -7,10 +7,10 @@ import re
 import socket
 
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.commands import run_successfully
-from tests.support.http import send_request
-from tests.support.reference import compute_model_gap
-from tests.support.waiting import wait_until
+from testing.commands import run_successfully
+from testing.http import send_request
+from testing.reference import compute_model_gap
+from testing.waiting import wait_until
 
 # The stored records and the unfinished retrain are older than the default retention and deadline.
 CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]

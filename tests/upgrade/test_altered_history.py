@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from detnewton.errors import AuditError
-from detnewton.storage.archive.audit import audit_directory
+from detnewton.storage.audit.auditor import audit_directory
 
 GRADIENTS_INDEX = 3
 

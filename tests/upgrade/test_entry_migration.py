@@ -3,7 +3,7 @@ import json
 
 import msgspec
 
-from detnewton.storage.archive.offline import iterate_chain, open_indexes
+from detnewton.storage.log.offline import iterate_chain, open_indexes
 
 
 def test_version_1_entries_are_read_as_the_default_model(extract_fixture):

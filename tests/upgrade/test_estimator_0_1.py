@@ -4,8 +4,8 @@ import json
 
 import numpy as np
 
-from tests.support.estimator_0_1 import Shard, run_hours
-from tests.support.reference import read_dataset
+from testing.estimator_0_1 import Shard, run_hours
+from testing.reference import read_dataset
 
 
 def test_rounds_and_models_are_those_of_the_release(extract_fixture):

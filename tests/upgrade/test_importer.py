@@ -20,12 +20,12 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
-from detnewton.nodes.coordinator.retrain_lookup import find_retrain, read_trained_version, summarize_round
-from detnewton.storage.archive.entry import EncodedEntry
+from detnewton.nodes.coordinator.reporting.retrain_lookup import find_retrain, read_trained_version, summarize_round
 from detnewton.storage.consensus.store import Put, ValueEquals
+from detnewton.storage.log.entry import EncodedEntry
 from tests.control.world import CONFIG
-from tests.history.conftest import start_replicas  # noqa: F401
-from tests.history.replicas import FENCE, build_commit, flip_byte
+from tests.storage.conftest import start_replicas  # noqa: F401
+from tests.storage.replicas import FENCE, build_commit, flip_byte
 
 MIDNIGHT = 1_799_452_800
 

@@ -2,8 +2,8 @@
 
 import tarfile
 
-from tests.support.cluster import run_cluster
-from tests.support.retrains import retrain_hour
+from testing.cluster import run_cluster
+from testing.retrains import retrain_hour
 from tests.upgrade.stored_clusters import audit_directory
 from tests.upgrade.write_offsets_0_4 import FIXTURE_PATH, write_hour
 

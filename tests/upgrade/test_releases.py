@@ -17,10 +17,10 @@ from scipy.special import expit
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.formats.codec import read_format_version
-from detnewton.storage.archive.offline import iterate_chain, open_indexes, read_blob
-from tests.support.commands import run_successfully
-from tests.support.deployment import run_node
-from tests.support.reference import Dataset, compute_gap, read_dataset
+from detnewton.storage.log.offline import iterate_chain, open_indexes, read_blob
+from testing.commands import run_successfully
+from testing.deployment import run_node
+from testing.reference import Dataset, compute_gap, read_dataset
 from tests.upgrade.stored_clusters import (
     assert_contains,
     assert_is_optimal,

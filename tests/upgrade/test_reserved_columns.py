@@ -11,7 +11,7 @@ import pytest
 
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError
-from tests.support.commands import run_successfully
+from testing.commands import run_successfully
 
 SALES_MODEL = '--set=models.sales={training={label="sale"}}'
 VIEWS_MODEL = '--set=models.views={training={label="view"}}'

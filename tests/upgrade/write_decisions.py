@@ -27,9 +27,9 @@ from fixture_writing import (
 from named_model_fixtures import MODIFICATION_TIME
 
 import detnewton
-from tests.support.http import send_request
-from tests.support.shards import write_columns
-from tests.support.waiting import wait_until
+from testing.http import send_request
+from testing.shards import write_columns
+from testing.waiting import wait_until
 
 MODEL_NAMES = ("overridden", "promoted", "rollback", "sampled", "unfinished")
 SCHEDULE_OPTIONS = [

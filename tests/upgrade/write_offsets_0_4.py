@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from tests.support.cluster import RunningCluster
-from tests.support.shards import write_columns
+from testing.cluster import RunningCluster
+from testing.shards import write_columns
 
 FIXTURE_PATH = Path(__file__).with_name("offsets_0_4.tar.xz")
 

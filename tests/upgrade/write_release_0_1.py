@@ -22,7 +22,7 @@ from fixture_writing import (
     write_responses,
 )
 
-from tests.support.shards import write_columns
+from testing.shards import write_columns
 
 OUTPUT_DIRECTORY = Path(__file__).parent / "release_0_1"
 BASELINES = ("determinantal", "pooled", "mean", "raw-determinant", "corrected-mean", "reference-bfgs", "lbfgs")

@@ -13,7 +13,7 @@ import numpy as np
 from fixture_writing import wait_for_state
 from named_model_fixtures import write_data, write_fixtures
 
-from tests.support.http import send_request
+from testing.http import send_request
 
 OPTIONS = [
     '--set=models.lasso={training={l1=0.075}, schedule={enabled=true, interval_seconds=0.5, marker="_LASSO", '

@@ -17,7 +17,7 @@ from fixture_writing import generate_shards, run_checked, run_cluster, write_arc
 from named_model_fixtures import MODIFICATION_TIME
 from write_decisions import train_model
 
-from tests.support.shards import write_columns
+from testing.shards import write_columns
 
 
 def write_fixtures(root):

@@ -1,7 +1,7 @@
 """Keeps every included split with a worker that can read it, and moves splits by the workers' progress.
 
 A worker with a shard's credential has all of that shard's splits, as does each standby. The rest have at most one owner
-in the pool. See journal/rebalancing.md.
+in the pool. See journal/decisions/rebalancing.md.
 """
 
 from collections import defaultdict

@@ -1,4 +1,7 @@
-"""The first assignment of a pool's files: how they are divided, and who owns each part. See journal/assignment.md."""
+"""The first assignment of a pool's files: how they are divided, and who owns each part.
+
+See journal/decisions/assignment.md.
+"""
 
 import math
 import zlib

@@ -6,13 +6,13 @@ from collections import defaultdict
 from itertools import chain
 
 import numpy as np
+from detnewton.retrain.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.retrain.projection import MAX_SLOWNESS, Projection, compute_lower_median
 from detnewton.retrain.readers import Readers
+from detnewton.retrain.round import Round
 from detnewton.retrain.workers import Worker
 
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.messages import PROGRESS_INTERVAL_SECONDS
-from detnewton.retrain.round import Round
 
 SILENCE_SECONDS = 5 * PROGRESS_INTERVAL_SECONDS
 

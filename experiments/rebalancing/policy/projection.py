@@ -1,4 +1,7 @@
-"""Projects each worker's finish time from its progress, relative to its peers'. See journal/rebalancing.md."""
+"""Projects each worker's finish time from its progress, relative to its peers'.
+
+See journal/decisions/rebalancing.md.
+"""
 
 import math
 from dataclasses import dataclass

@@ -1,6 +1,7 @@
 """Work stealing: a worker that is about to finish takes unread splits from the one that would finish last.
 
-Speeds vary within a round, so a projection is reliable only over a short horizon. See journal/pool-on-real-machines.md.
+Speeds vary within a round, so a projection is reliable only over a short horizon. See
+journal/measurements/pool-on-real-machines.md.
 """
 
 import heapq

@@ -9,18 +9,12 @@ from collections import deque
 
 import numpy as np
 from detnewton.retrain.allocator import Allocator
-from detnewton.retrain.liveness import LivenessMonitor, SplitStatus
-from detnewton.retrain.measuring import MeasurementQueue
-from detnewton.retrain.projection import CostModel
-from detnewton.retrain.readers import Readers
-from detnewton.retrain.waiting import RoundWait, Verdict
-from detnewton.retrain.workers import Worker
-
-from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.commit import FrozenTable
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.exclusion import ExclusionPolicy
 from detnewton.retrain.instructions import Allocate, Broadcast, Instruction
+from detnewton.retrain.liveness import LivenessMonitor, SplitStatus
+from detnewton.retrain.measuring import MeasurementQueue
 from detnewton.retrain.messages import (
     PROGRESS_INTERVAL_SECONDS,
     Allocation,
@@ -30,8 +24,14 @@ from detnewton.retrain.messages import (
     WorkerProgress,
 )
 from detnewton.retrain.progress import ProgressReporter
+from detnewton.retrain.projection import CostModel
+from detnewton.retrain.readers import Readers
 from detnewton.retrain.records import Parent
 from detnewton.retrain.round import Round
+from detnewton.retrain.waiting import RoundWait, Verdict
+from detnewton.retrain.workers import Worker
+
+from detnewton.formats.settings import TimingSettings
 
 _RENEWAL_SECONDS = 10.0
 

@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 import msgspec
 
 from detnewton.config.worker import parse_byte_count
-from detnewton.data.names import parse_file_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MAX_IDS, Curvature, TrainingSettings
+from detnewton.readers.names import parse_file_name
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 

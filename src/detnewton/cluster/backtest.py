@@ -1,4 +1,7 @@
-"""A backtest: a chain of candidates, each of which scores its predecessor while it loads. See journal/backtest.md."""
+"""A backtest: a chain of candidates, each of which scores its predecessor while it loads.
+
+See journal/decisions/backtest.md.
+"""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 

@@ -24,8 +24,8 @@ from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.concurrency.resources import count_cores
 from detnewton.config.deployment import DeploymentConfig, write_config
-from detnewton.data.system_memory import find_default_memory_limit
 from detnewton.errors import DetnewtonError
+from detnewton.readers.system_memory import find_default_memory_limit
 from detnewton.storage.consensus.binary import find_etcd
 
 START_TIMEOUT_SECONDS = 180.0

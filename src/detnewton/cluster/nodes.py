@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
+from detnewton.readers.names import SUCCESS_MARKER
 
 _WORKER_MODULES = ["detnewton.nodes.worker.process", "numpy.random", "pyarrow.compute"]
 
@@ -68,7 +68,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         )
 
     def run(self, config: DeploymentConfig) -> None:
-        from detnewton.data.listing import DataLocation
+        from detnewton.datasets.listing import DataLocation
         from detnewton.nodes.transport.frames import Preload
         from detnewton.nodes.worker.process import run_worker
         from detnewton.security.credentials import load_worker_credentials
@@ -141,7 +141,7 @@ def preload_libraries(*, for_workers: bool) -> None:
 def _import_store_client(config: DeploymentConfig) -> None:
     """The import would otherwise delay the node's first retrain by over 0.1 s."""
     if any(root.startswith("s3://") for root in (config.snapshots.root or "", *config.snapshots.site_roots.values())):
-        import_module("detnewton.data.s3_store")
+        import_module("detnewton.readers.stores.s3_store")
 
 
 def _import_aiohttp() -> None:

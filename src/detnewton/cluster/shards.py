@@ -6,9 +6,9 @@ import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.snapshots import list_shard_files, list_snapshots
+from detnewton.datasets.snapshots import list_shard_files, list_snapshots
 from detnewton.errors import DetnewtonError
+from detnewton.readers.names import SUCCESS_MARKER
 
 RECENT_SNAPSHOT_COUNT = 2
 _TIME_PARTITION_NAME = re.compile(r"\w+=[0-9].*")

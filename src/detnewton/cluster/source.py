@@ -9,18 +9,18 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from detnewton.concurrency.resources import count_cores
-from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
-from detnewton.data.loading import read_feature_names
-from detnewton.data.names import FileFormat, validate_name
-from detnewton.data.partitions import create_partition_filter
-from detnewton.data.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
-from detnewton.data.stores import URI_SCHEME
-from detnewton.data.table_logs.roots import find_current_files, split_table_uri
+from detnewton.datasets.partitions import create_partition_filter
+from detnewton.datasets.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
+from detnewton.datasets.table_logs.roots import find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern
+from detnewton.loading.split_reader import read_feature_names
 from detnewton.objective.id_fields import divide_columns
+from detnewton.readers.errors import AmbiguousEscapeError, translate_path_errors
+from detnewton.readers.names import FileFormat, validate_name
+from detnewton.readers.stores.locations import URI_SCHEME
 
 THREADS_PER_WORKER = 2
 MINIMUM_BYTES_PER_WORKER = 32 * 2**20
@@ -63,7 +63,7 @@ def prepare_source(
     scratch_name = name if _is_valid_name(name) else FALLBACK_SNAPSHOT_NAME + "".join(Path(name).suffixes[-2:])
     scratch_path = scratch_directory / scratch_name
     if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1 and settings.window == 1:
-        from detnewton.data.splitting import split_file
+        from detnewton.readers.csv.splitting import split_file
 
         try:
             split_file(files[0], scratch_path, worker_count or 1, settings)

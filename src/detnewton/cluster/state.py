@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from detnewton.cluster.description import DESCRIPTION_FILE_NAME
-from detnewton.data.names import is_hidden
 from detnewton.errors import InputError
+from detnewton.readers.names import is_hidden
 
 LOCK_TIMEOUT_SECONDS = 5.0
 """The nodes of a killed run hold the lock while they stop."""

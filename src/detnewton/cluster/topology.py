@@ -25,7 +25,10 @@ from detnewton.formats.settings import TimingSettings, TrainingSettings
 REPLICA_COUNTS = (1, 3, 5, 7)
 MAX_POOL_SIZE = 10_000
 _PUNCTUAL_WORKERS_PER_CORE = 20
-"""More than these wait so long for a core that they would be suspected. See journal/pool-on-one-machine.md."""
+"""More than these wait so long for a core that they would be suspected.
+
+See journal/measurements/pool-on-one-machine.md.
+"""
 ADJUSTABLE_SECTIONS = (
     "consensus",
     "history",

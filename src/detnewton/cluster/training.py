@@ -113,7 +113,7 @@ def open_trainer(
             snapshot, local_paths = _start_nodes(cluster, str(location), snapshot_pattern)
             yield LocalTrainer(cluster, snapshot, local_paths, snapshot_pattern if settings.window > 1 else None)
         except InputError as error:
-            from detnewton.data.encoding_advice import extend_advice
+            from detnewton.loading.encoding_advice import extend_advice
 
             raise extend_advice(error, str(location), settings) from None
 
@@ -177,7 +177,7 @@ def _build_overrides(
 def _provide_coefficients(cluster: LocalCluster, model: Model) -> None:
     """A request only names the file of its `initial_model`. The replicas delete this copy once a round is saved."""
     if model.ids and model.ids.has_content:
-        from detnewton.storage.archive.index import VersionIndex
+        from detnewton.storage.log.index import VersionIndex
 
         for coordinator in cluster.config.coordinators:
             blobs = VersionIndex(Path(coordinator.data_directory)).blobs

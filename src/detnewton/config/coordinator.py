@@ -8,9 +8,9 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta
 
-from detnewton.data.names import validate_name
 from detnewton.errors import InputError
 from detnewton.formats.snapshot_pattern import format_snapshot_name, get_time_scale, validate_pattern
+from detnewton.readers.names import validate_name
 
 MAX_MARKER_BYTES = 255
 """The longest file name on common file systems."""
@@ -71,15 +71,19 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     completion: Literal["marker", "parent-marker", "job-commit"] = "marker"
     """What else stands for a snapshot's own marker. "parent-marker": one in a directory above it, up to the root, that
     is as new as its files. "job-commit": it has files, and no staging directory holds more. Both are unsafe unless one
-    job writes the whole snapshot. See journal/partitions-without-markers.md"""
+    job writes the whole snapshot. See journal/decisions/partitions-without-markers.md"""
     trust_first_snapshot: bool = False
     """Without `require_marker`, take a snapshot that has no predecessor as complete. `cluster up` sets this, so that
-    plain files need no marker. A deployment would train on a half-written one. See journal/shard-registrations.md"""
+    plain files need no marker. A deployment would train on a half-written one. See
+    journal/decisions/shard-registrations.md
+    """
     trust_listing: bool = False
     """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
     independent_windows: bool = False
     """Judge each window by its own snapshots, without earlier verdicts or the model in service. `train` sets this, so
-    that its model does not depend on earlier runs. A cluster would miss lasting faults. See journal/train-windows.md"""
+    that its model does not depend on earlier runs. A cluster would miss lasting faults. See
+    journal/decisions/train-windows.md
+    """
 
     def __post_init__(self) -> None:
         if self.site_roots and (self.root is not None or self.site_partition is not None):

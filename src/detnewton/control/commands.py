@@ -9,7 +9,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.state import FileSet, Retrain, Sampling, SnapshotId, TrainingRequest
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
-from detnewton.verdicts.ledger import Verdict
+from detnewton.validation.ledger import ValidationResult
 
 Listing = FileSet | str
 """A window's files, or why its newest snapshot is not complete."""
@@ -89,7 +89,7 @@ class SuspendAttempt(AttemptCommand, frozen=True):
 class SkipSnapshots(AttemptCommand, frozen=True):
     """The retrain continues with a new attempt, without these older snapshots."""
 
-    verdicts: dict[str, Verdict]
+    verdicts: dict[str, ValidationResult]
     is_permanent: bool
     failed_check: FailedCheck | None
     files: FileSet
@@ -116,7 +116,7 @@ class CommitRound(AttemptCommand, frozen=True):
 
 class FailAttempt(AttemptCommand, frozen=True):
     outcome: Outcome
-    verdict: Verdict | None = None
+    verdict: ValidationResult | None = None
     """On the newest snapshot, if the failure depends only on its rows."""
 
 

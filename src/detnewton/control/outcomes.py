@@ -6,7 +6,7 @@ from detnewton.control.draft import StateDraft
 from detnewton.control.state import Interruption, Origin, Retrain, Sampling
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.verdicts.ledger import Verdict, compute_settings_digest
+from detnewton.validation.ledger import ValidationResult, compute_settings_digest
 
 MAX_REASON_LENGTH = 4000
 RETAINED_RETRAIN_COUNT = 100
@@ -102,12 +102,12 @@ def _record_verdict(draft: StateDraft, retrain: Retrain) -> None:
     causes = [check.message for check in checks if check.measure not in _MODEL_MEASURES]
     if attempt.state is RetrainState.REJECTED and causes and not attempt.shard_errors:
         # Before the first publication, the older snapshots are the baseline. They may be wrong, and must age out.
-        verdict = Verdict(key, "; ".join(causes), is_replaced=model.publication is not None)
+        verdict = ValidationResult(key, "; ".join(causes), is_replaced=model.publication is not None)
         draft.update_snapshot(request.model, name, verdict=verdict)
     elif attempt.is_input_error:
         stored = record.verdict if (record := model.snapshots.get(name)) else None
         if stored is None or stored.key != key or stored.settings_digest:
-            verdict = Verdict(key, attempt.reason, True, compute_settings_digest(request.settings))
+            verdict = ValidationResult(key, attempt.reason, True, compute_settings_digest(request.settings))
             draft.update_snapshot(request.model, name, verdict=verdict)
 
 

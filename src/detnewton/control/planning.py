@@ -134,7 +134,7 @@ def _plan_running_attempts(
 def _find_successor(
     running: Retrain, queued: list[Retrain], activity: Activity, config: DeploymentConfig
 ) -> Retrain | None:
-    """Return the retrain to which `running` must yield now. See journal/delayed-and-partial-retrains.md."""
+    """Return the retrain to which `running` must yield now. See journal/decisions/delayed-and-partial-retrains.md."""
     if not queued:
         return None
     first, priority = queued[0], config.get_priority(*running.target)

@@ -7,17 +7,17 @@ from detnewton.control.state import ClusterState, ModelRecord, Sampling, Trainin
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
-from detnewton.verdicts.ledger import Verdict, has_content_key
+from detnewton.validation.ledger import ValidationResult, has_content_key
 
 
-def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> Verdict | None:
+def _get_verdict(model: ModelRecord, catalog: Catalog, settings: TrainingSettings) -> ValidationResult | None:
     verdict = record.verdict if (record := model.snapshots.get(catalog.snapshot)) else None
     return verdict if verdict and verdict.applies_to(catalog, settings) else None
 
 
 def find_verdict(
-    model: ModelRecord, attempt_verdicts: Mapping[str, Verdict], settings: TrainingSettings, catalog: Catalog
-) -> Verdict | None:
+    model: ModelRecord, attempt_verdicts: Mapping[str, ValidationResult], settings: TrainingSettings, catalog: Catalog
+) -> ValidationResult | None:
     """Return why a window skips `catalog` in advance. A recorded verdict counts only if its key covers the rows."""
     if (verdict := _get_verdict(model, catalog, settings)) and not verdict.is_failure and has_content_key(catalog):
         return verdict
@@ -25,7 +25,9 @@ def find_verdict(
     return verdict if verdict and verdict.applies_to(catalog, settings) else None
 
 
-def find_failures(model: ModelRecord, settings: TrainingSettings, catalogs: Iterable[Catalog]) -> dict[str, Verdict]:
+def find_failures(
+    model: ModelRecord, settings: TrainingSettings, catalogs: Iterable[Catalog]
+) -> dict[str, ValidationResult]:
     """Return the verdicts of the snapshots whose own retrains failed on the same files and settings."""
     verdicts = {catalog.snapshot: _get_verdict(model, catalog, settings) for catalog in catalogs}
     return {name: verdict for name, verdict in verdicts.items() if verdict and verdict.is_failure}

@@ -15,7 +15,7 @@ from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.model import Model
-from detnewton.verdicts.ledger import Verdict
+from detnewton.validation.ledger import ValidationResult
 
 _DEFAULT_SETTINGS = msgspec.structs.asdict(TrainingSettings())
 
@@ -140,7 +140,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """None until the snapshot is complete."""
     reserved_columns: tuple[str, ...] = ()
     """Those that other models implied when the files were fixed."""
-    verdicts: dict[str, Verdict] = {}
+    verdicts: dict[str, ValidationResult] = {}
     failed_check: FailedCheck | None = None
     """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
     is_follow_up: bool = False
@@ -215,7 +215,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     previous_site_keys: dict[str, str] = {}
     """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
     sampling: Sampling | None = None
-    verdict: Verdict | None = None
+    verdict: ValidationResult | None = None
 
 
 class Publication(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -60,7 +60,7 @@ class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False, dict=True):
         return any(is_sequential(item) for shard in self.shards for item in (shard.file_fingerprints or {}).values())
 
     @cached_property
-    def has_authority(self) -> bool:
+    def has_expected_fingerprints(self) -> bool:
         """Whether the manifest or the root decides every file's content, without any worker's fingerprints."""
         is_listed = all(shard.files or shard.file_fingerprints for shard in self.shards)
         return is_listed and not (self.has_shard_fingerprints or self.has_sampled_fingerprints)

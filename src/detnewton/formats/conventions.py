@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from detnewton.cell_text import DECIMAL_ADVICE, describe_unproven_point
 from detnewton.errors import InputError
+from detnewton.model.cell_text import DECIMAL_ADVICE, describe_unproven_point
 
 VARYING_INTEGERS = "varying"
 _MIN_RELATIVE_RANGE = 1e-10

@@ -9,7 +9,10 @@ import msgspec
 class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     worker: str
     listing_digest: str
-    """`Holding.digest`. While `worker` lists the same one, its files need not be hashed to know that they are equal."""
+    """`FileInventory.digest`.
+
+    While `worker` lists the same one, its files need not be hashed to know that they are equal.
+    """
     fingerprints: dict[str, str]
     """By path, for every file of the shard. Each states the file's byte count and hash."""
 

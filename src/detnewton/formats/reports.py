@@ -51,7 +51,7 @@ class MoveCause(enum.StrEnum):
 
 
 class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
-    """The splits of one worker that others backed up or took over in one round."""
+    """The splits of one worker that others evaluated speculatively or took over in one round."""
 
     round_number: int
     age_seconds: float

@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
-from detnewton.cell_text import fold_name
+from detnewton.model.cell_text import fold_name
 from detnewton.row_filter.parser import parse_filter
 from detnewton.row_filter.tree import RowFilter
 
@@ -188,7 +188,7 @@ class TimingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     deadline_seconds: Annotated[float, Meta(gt=0)] = 600.0
     """Retrain age after which slow shards are no longer awaited, as far as the minimum coverage allows."""
     suspicion_factor: Annotated[float, Meta(ge=1, le=1000)] = 1.0
-    """Multiplies the report interval, and the time until a backup, a repeated part or a change of path."""
+    """Multiplies the report interval, and the time until a speculative task, a repeated part or a change of path."""
 
 
 class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

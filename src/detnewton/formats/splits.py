@@ -48,7 +48,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fal
     change_time_ns: int = 0
     """Of a local file, or else 0. It tells a file from a copy or a replacement that has the same `version`."""
     fingerprint: str = ""
-    """The manifest's. For a file that the leader cannot list: its authority, once that is known."""
+    """The manifest's. For a file that the leader cannot list: its expected fingerprint, once that is known."""
     metadata: FileMetadata | None = None
     """None for a file that was found by listing a directory."""
 

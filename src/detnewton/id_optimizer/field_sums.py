@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 
 from detnewton.id_optimizer.term_sums import TERM_SUM_COUNT, sum_terms
-from detnewton.ids.keys import mix_bits
+from detnewton.model.ids.keys import mix_bits
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.ids.dictionary import NULL_SLOT
 from detnewton.numerics.ids.evaluation import EvaluatedSlice
-from detnewton.optimizer.column_modes import ColumnModes, combine_modes
+from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
 
 NULL_HASH = 0
 """The cell hash of a null cell or an empty list."""

@@ -19,7 +19,7 @@ from detnewton.optimizer.start import build_frame
 from detnewton.optimizer.state import OptimizerState
 
 DEFAULT_ID_PRECISION = 30.0
-"""The default `id_l2` is this divided by the effective row count. See journal/id-optimizer.md."""
+"""The default `id_l2` is this divided by the effective row count. See journal/decisions/id-optimizer.md."""
 MAX_FIELD_COUNT = 512
 """With more, the coarse columns might not fit in a record."""
 _MIN_ID_L2, _MAX_ID_L2 = 1e-20, 1e20

@@ -7,7 +7,7 @@ import numpy as np
 
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.ids.evaluation import EvaluatedSlice
-from detnewton.optimizer.row_sample import sample_rows
+from detnewton.optimizer.statistics.row_sample import sample_rows
 
 TERM_SAMPLE_ROW_COUNT = 16_384
 """Of each class of one snapshot on one worker, if the snapshots are equally large."""

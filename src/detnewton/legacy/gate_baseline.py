@@ -16,10 +16,10 @@ from detnewton.formats.gate_baseline import (
     decode_sampling_rate,
 )
 from detnewton.model import Model
-from detnewton.storage.archive.entry import Channel, Entry
-from detnewton.storage.archive.log import VersionLog
-from detnewton.verdicts.baseline import Baseline, ServedFit
-from detnewton.verdicts.traffic import Bounds, Traffic, bound_click_rate
+from detnewton.storage.log.entry import Channel, Entry
+from detnewton.storage.log.version_log import VersionLog
+from detnewton.validation.baseline import Baseline, ServedFit
+from detnewton.validation.snapshot_statistics import Bounds, SnapshotStatistics, bound_click_rate
 
 
 class _PartialReview(msgspec.Struct):
@@ -96,7 +96,7 @@ def _convert_baseline(stored: GateBaseline, checkpoint_blob: bytes) -> Baseline:
     )
 
 
-def _convert_hour(hour: GateBaseline) -> Traffic:
+def _convert_hour(hour: GateBaseline) -> SnapshotStatistics:
     click_count, information = hour.effective_click_count or math.inf, None
 
     def bound_rate(click_rate: float, site_count: int) -> Bounds:
@@ -106,4 +106,6 @@ def _convert_hour(hour: GateBaseline) -> Traffic:
         root, margin = math.sqrt(max(0.0, 1 - hour.normalized_entropy)), 1.5 / math.sqrt(click_count)
         information = max(0.0, root - margin) ** 2, (root + margin) ** 2
     site_rates = {site: bound_rate(rate, len(hour.site_click_rates)) for site, rate in hour.site_click_rates.items()}
-    return Traffic("", bound_rate(hour.click_rate, 1), site_rates if len(site_rates) > 1 else {}, {}, information)
+    return SnapshotStatistics(
+        "", bound_rate(hour.click_rate, 1), site_rates if len(site_rates) > 1 else {}, {}, information
+    )

@@ -1,4 +1,4 @@
-"""Converts what releases 0.1.0 to 0.4.0 stored into a `ClusterState`. See journal/state-importer.md."""
+"""Converts what releases 0.1.0 to 0.4.0 stored into a `ClusterState`. See journal/decisions/state-importer.md."""
 
 import logging
 import time
@@ -35,9 +35,9 @@ from detnewton.legacy.records import (
 )
 from detnewton.legacy.retrains import convert_retrain, merge_retrains
 from detnewton.legacy.schedules import SnapshotResolver, convert_schedule
-from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.store import Condition, Delete, Store, StoreReader
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.version_log import VersionLog
 
 logger = logging.getLogger(__name__)
 

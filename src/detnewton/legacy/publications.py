@@ -10,9 +10,9 @@ from detnewton.control.state import Sampling
 from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.model import Model
-from detnewton.storage.archive.entry import Channel, Entry
-from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.entry import Channel, Entry
+from detnewton.storage.log.version_log import VersionLog
 
 logger = logging.getLogger(__name__)
 

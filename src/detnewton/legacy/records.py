@@ -16,7 +16,7 @@ from detnewton.formats.reports import GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
 from detnewton.model import Model
 from detnewton.storage.consensus.store import StoreReader
-from detnewton.verdicts.ledger import Verdict
+from detnewton.validation.ledger import ValidationResult
 
 T = TypeVar("T")
 
@@ -127,7 +127,7 @@ class LegacyModel(msgspec.Struct, frozen=True):
     last_outcome: RetrainState | None = None
     last_retrain_id: str = ""
     last_failure: LegacyRetrain | None = None
-    verdicts: dict[str, Verdict] = {}
+    verdicts: dict[str, ValidationResult] = {}
     stated_rates: dict[str, float] = {}
     rate_columns: tuple[str | None, ...] = ()
 
@@ -161,7 +161,7 @@ class _ArchivedControl(msgspec.Struct, frozen=True):
     overrides: dict[str, dict[str, Any]] = {}
     stated_intervals: dict[str, float] = {}
     firings: dict[str, _ArchivedFiring] = {}
-    verdicts: dict[str, dict[str, Verdict]] = {}
+    verdicts: dict[str, dict[str, ValidationResult]] = {}
     failures: dict[str, LegacyRetrain] = {}
     rates: dict[str, _ArchivedRates] = {}
     name_cycles: dict[str, LegacyNameCycle] = {}

@@ -1,7 +1,8 @@
 """The metrics of many groups of rows at once, and confidence intervals for their difference between two models.
 
 A metric's variance is the sum of the rows' squared influences, which for the AUC is DeLong's estimate. Arrays of
-metrics have the log-loss, the normalized entropy, the calibration and the AUC. See journal/segment-evaluation.md.
+metrics have the log-loss, the normalized entropy, the calibration and the AUC. See
+journal/decisions/segment-evaluation.md.
 """
 
 from collections.abc import Callable, Iterable

@@ -1,7 +1,7 @@
 """Calls into the Numba kernels, through a cache of their machine code.
 
 Importing Numba and reading its own cache takes about a second. This cache needs only llvmlite's loader, so Numba is
-imported only to fill it. See journal/kernel-compilation.md.
+imported only to fill it. See journal/decisions/kernel-compilation.md.
 """
 
 import contextlib
@@ -20,23 +20,17 @@ import numpy as np
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
 from detnewton.numerics.ids.signatures import ID_KERNELS
+from detnewton.numerics.jit.libraries import LIBRARIES, find_library
 from detnewton.numerics.layout import MAX_AXIS_COUNT
-from detnewton.numerics.libraries import LIBRARIES, find_library
 
 _SOURCE_MODULES = (
-    "compilation",
-    "entry_points",
-    "hessian_kernel",
-    "intrinsics",
-    "kernels",
-    "layout",
-    "limits",
-    "matrix_intrinsics",
-    "native",
-    *(f"parquet/{name}" for name in ("checksum", "fields", "memory_access", "pages", "snappy", "thrift")),
-    "row_kernels",
-    "sketch_kernel",
-    "store_kernel",
+    *(f"numerics.{name}" for name in ("layout", "limits", "native")),
+    *(
+        f"numerics.jit.{name}"
+        for name in ("compilation", "entry_points", "intrinsics", "matrix_intrinsics", "memory_access")
+    ),
+    *(f"numerics.jit.{name}" for name in ("hessian_kernel", "kernels", "row_kernels", "sketch_kernel", "store_kernel")),
+    *(f"readers.parquet.kernels.{name}" for name in ("checksum", "fields", "pages", "snappy", "thrift")),
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
 _CHECKSUM_BYTES = 32
@@ -76,7 +70,7 @@ def load_cached_kernels(library: str) -> bool:
 
 
 def _find_cache_path(library: str) -> Path:
-    from detnewton.numerics.compilation import create_target_machine, describe_processor
+    from detnewton.numerics.jit.compilation import create_target_machine, describe_processor
 
     return _get_cache_path(f"{create_target_machine().triple} {describe_processor()}", library)
 
@@ -86,7 +80,7 @@ def _load_engine(library: str) -> tuple[Any, dict[tuple[str, str], Any]]:
     """Return the engine, which owns the machine code, and the functions. A replica never needs these imports."""
     from llvmlite import binding
 
-    from detnewton.numerics.compilation import compile_kernels, create_target_machine
+    from detnewton.numerics.jit.compilation import compile_kernels, create_target_machine
 
     machine, signatures = create_target_machine(), LIBRARIES[library]
     path = _find_cache_path(library)
@@ -97,7 +91,7 @@ def _load_engine(library: str) -> tuple[Any, dict[tuple[str, str], Any]]:
         if is_self_contained:
             _write_cache(path, msgspec.msgpack.encode(object_files))
         else:
-            from detnewton.numerics.entry_points import compile_object_file
+            from detnewton.numerics.jit.entry_points import compile_object_file
 
             compile_object_file(*signatures[-1])  # It registers Numba's symbols in this process.
     engine = binding.create_mcjit_compiler(binding.parse_assembly(""), machine)
@@ -111,9 +105,9 @@ def _get_cache_path(target: str, library: str = "dense") -> Path:
     """Return a path that changes with the sources and the target. The code needs no library, whatever compiled it."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
     digest = hashlib.sha256(repr((target, options)).encode())
-    id_modules = [f"ids/{name}" for name in ("signatures", "../../ids/keys", *ID_KERNELS)] if library == "ids" else []
+    id_modules = ["numerics.ids.signatures", "model.ids.keys", *ID_KERNELS] if library == "ids" else []
     for name in (*_SOURCE_MODULES, *id_modules):
-        digest.update((Path(__file__).parent / f"{name}.py").read_bytes())
+        digest.update(Path(__file__).parents[1].joinpath(*name.split(".")).with_suffix(".py").read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "detnewton", f"kernels-{digest.hexdigest()[:32]}.bin")
 

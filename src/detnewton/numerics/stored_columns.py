@@ -1,4 +1,4 @@
-"""The feature tiles of one chunk, which the rows of several models can share. See journal/shared-reads.md."""
+"""The feature tiles of one chunk, which the rows of several models can share. See journal/decisions/shared-reads.md."""
 
 import weakref
 from dataclasses import dataclass, replace

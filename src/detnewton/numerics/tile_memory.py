@@ -1,7 +1,7 @@
 """Memory for tiles that passes from evicted rows to new ones.
 
 A page fault on new memory costs more than decoding the page's cells, above all in a virtual machine that returns free
-pages to its host. See journal/loading.md.
+pages to its host. See journal/decisions/loading.md.
 """
 
 import contextlib

@@ -5,9 +5,9 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.ids.keys import mix_bits
+from detnewton.model.encoding import Encoding, IdColumn, IdField, list_id_columns
+from detnewton.model.ids.keys import mix_bits
 from detnewton.numerics.limits import MAX_MAGNITUDE
-from detnewton.objective.encoding import Encoding, IdColumn, IdField, list_id_columns
 
 BUCKET_COUNT = 32
 _SAMPLE_SIZE = 1024

@@ -6,9 +6,9 @@ from collections.abc import Iterable, Sequence
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
-from detnewton.cell_text import fold_name
 from detnewton.errors import InputError, format_names
-from detnewton.scoring import parse_element_name
+from detnewton.model.cell_text import fold_name
+from detnewton.model.scoring import parse_element_name
 
 _SUBSCRIPT = re.compile(r"\[(:?[0-9]+|:\*)\]\Z")
 """Of a vector's element, or of `IdColumn.selected_name`."""

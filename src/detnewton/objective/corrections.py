@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from detnewton.objective.encoding import IdField, InputColumn
+from detnewton.model.encoding import IdField, InputColumn
 
 
 class ColumnTerm(msgspec.Struct, frozen=True, array_like=True):

@@ -5,11 +5,11 @@ from collections import Counter
 
 from msgspec import UNSET
 
-from detnewton.cell_text import fold_name
 from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import DataSettings
+from detnewton.model.cell_text import fold_name
+from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
 from detnewton.objective.column_patterns import match_patterns
-from detnewton.objective.encoding import Encoding, IdColumn, IdField, InputColumn
 
 _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""

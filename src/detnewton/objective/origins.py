@@ -1,4 +1,5 @@
-"""The origin of a numeric column: the value that replaces its missing cells in training. See journal/column-origins.md.
+"""The origin of a numeric column: the value that replaces its missing cells in training. See
+journal/decisions/column-origins.md.
 
 A model's indicator coefficient includes the term of the origin, so a reader replaces a missing cell by 0.
 """
@@ -8,8 +9,8 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.model.encoding import Encoding, InputColumn
 from detnewton.objective.column_sketch import estimate_quantiles
-from detnewton.objective.encoding import Encoding, InputColumn
 
 _MAX_ORIGIN_DISTANCE = 2
 """From the interval between the outer quantiles, in multiples of its width."""

@@ -1,4 +1,7 @@
-"""Category counts and missing cells of rows, and the encoding that follows from them. See journal/encoding.md."""
+"""Category counts and missing cells of rows, and the encoding that follows from them.
+
+See journal/decisions/encoding.md.
+"""
 
 import heapq
 from collections import Counter, defaultdict
@@ -7,15 +10,15 @@ from contextlib import suppress
 
 import msgspec
 
-from detnewton.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY, is_missing_number
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
+from detnewton.model.categories import InexactCategoryError, canonicalize_category, resolve_category_type
+from detnewton.model.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY, is_missing_number
+from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.objective.buckets import SampleSum
-from detnewton.objective.categories import InexactCategoryError, canonicalize_category, resolve_category_type
 from detnewton.objective.column_sketch import SketchSum
-from detnewton.objective.encoding import CategoryType, Encoding, InputColumn
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""

@@ -20,7 +20,7 @@ from detnewton.formats.reports import (
     WeightDiagnostics,
 )
 from detnewton.model import Model
-from detnewton.retrain.messages import RejectionReason
+from detnewton.training.retrain.messages import RejectionReason
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

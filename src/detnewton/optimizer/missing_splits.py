@@ -23,13 +23,13 @@ class Value(NamedTuple):
 
 
 def complete_sums(state: OptimizerState, frame: Frame, responses: Responses) -> list[Point]:
-    """Return `state.points` with the terms that the reporters owed."""
-    owed_terms, absent_splits = iter(responses.collect_owed_terms(frame)), set(responses.inputs.absent_splits)
+    """Return `state.points` with the reporters' terms for the pending points."""
+    pending_terms, absent_splits = iter(responses.collect_pending_terms(frame)), set(responses.inputs.absent_splits)
     points = []
     for point in state.points:
         if not point.is_complete:
             sums = dict(point.sums)
-            for group, terms in next(owed_terms).items():
+            for group, terms in next(pending_terms).items():
                 sums[group] = add_terms(np.array([*terms, sums[group]] if group in sums else terms))
             missing_splits = [index for index in point.missing_splits if index in absent_splits]
             point = replace(point, sums=dict(sorted(sums.items())), missing_splits=missing_splits)

@@ -8,7 +8,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.model import Model
-from detnewton.objective.encoding import FeatureKind
+from detnewton.model.encoding import FeatureKind
 from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer.update import Update
 

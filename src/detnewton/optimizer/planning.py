@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
-from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
+from detnewton.optimizer.accuracy.convergence import GAP_TOLERANCE, compute_floor
+from detnewton.optimizer.accuracy.scoring_error import ScoringQuery
 from detnewton.optimizer.line_search import (
     EXTRAPOLATION_LENGTHS,
     LONG_STEP_GAP,
@@ -22,7 +23,6 @@ from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT
 from detnewton.optimizer.responses import Responses
-from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState, Plan, Point
 from detnewton.optimizer.step import apply_step

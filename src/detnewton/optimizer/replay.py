@@ -4,8 +4,8 @@ import numpy as np
 
 from detnewton.errors import AuditError
 from detnewton.formats.codec import FORMAT_VERSION, encode_value
+from detnewton.model.encoding import Encoding
 from detnewton.numerics.linear_solver import REPRODUCIBLE_ARITHMETIC
-from detnewton.objective.encoding import Encoding
 from detnewton.objective.origins import compute_origin_terms
 from detnewton.optimizer import legacy_step, missing_splits
 from detnewton.optimizer.reference import CurvatureModel, Reference

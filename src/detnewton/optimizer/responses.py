@@ -159,15 +159,15 @@ class Responses:
             self._group_sums[key] = {group: add_terms(terms[mask]) for group, mask in self.find_groups(frame).items()}
         return self._group_sums[key]
 
-    def collect_owed_terms(self, frame: Frame) -> list[dict[str, list[np.ndarray]]]:
-        """Return, for each pending point and group, the terms of the reporters that owed it."""
+    def collect_pending_terms(self, frame: Frame) -> list[dict[str, list[np.ndarray]]]:
+        """Return, for each pending point and group, the terms of the reporters whose splits it lacked."""
         layout = ContributionLayout(self.task)
-        owed_terms: list[dict[str, list[np.ndarray]]] = [defaultdict(list) for _ in self.task.pending]
+        pending_terms: list[dict[str, list[np.ndarray]]] = [defaultdict(list) for _ in self.task.pending]
         for response in self._responses if self.task.pending else ():
             rows = response.contribution.terms.reshape(-1, Term.GRADIENT + self.task.dimension)[len(self.task.points) :]
-            for index, row in zip(layout.find_owed_points(response.splits), rows, strict=True):
-                owed_terms[index][frame.get_group(response.site)].append(row)
-        return list(map(dict, owed_terms))
+            for index, row in zip(layout.find_pending_points(response.splits), rows, strict=True):
+                pending_terms[index][frame.get_group(response.site)].append(row)
+        return list(map(dict, pending_terms))
 
     def stack_curvatures(self) -> np.ndarray:
         return np.array([item.curvature for item in self._contributions])

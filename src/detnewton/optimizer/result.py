@@ -3,8 +3,8 @@
 import msgspec
 import numpy as np
 
+from detnewton.optimizer.accuracy.precision import find_extreme_column
 from detnewton.optimizer.missing_splits import sum_terms
-from detnewton.optimizer.precision import find_extreme_column
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.standard_errors import compute_standard_errors
 from detnewton.optimizer.state import OptimizerState, Point

@@ -1,4 +1,4 @@
-"""Standard errors from the inverse penalized Hessian. See journal/standard-errors.md.
+"""Standard errors from the inverse penalized Hessian. See journal/decisions/standard-errors.md.
 
 Indicator features are often exactly dependent: a column's categories add up to the intercept, and a campaign implies
 its advertiser. Along such a direction the penalty alone fixes the optimum, whatever the labels are, so the coefficients

@@ -6,8 +6,8 @@ import numpy as np
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.moments import ColumnMoments
-from detnewton.optimizer.scoring_error import ScoringQuery
-from detnewton.optimizer.snapshot_sums import AddedOffset, SnapshotQuery
+from detnewton.optimizer.accuracy.scoring_error import ScoringQuery
+from detnewton.optimizer.statistics.snapshot_sums import AddedOffset, SnapshotQuery
 from detnewton.optimizer.task import Frame, RowSource
 
 

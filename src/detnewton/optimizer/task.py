@@ -13,8 +13,8 @@ from detnewton.numerics.metrics import MarginBins, get_bins
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
-from detnewton.optimizer.scoring_error import ScoringQuery
-from detnewton.optimizer.snapshot_sums import AddedOffset, SnapshotQuery, SnapshotSums
+from detnewton.optimizer.accuracy.scoring_error import ScoringQuery
+from detnewton.optimizer.statistics.snapshot_sums import AddedOffset, SnapshotQuery, SnapshotSums
 
 MOMENT_VECTOR_COUNT = 5
 _MAX_MAGNITUDE = 1e250
@@ -27,7 +27,7 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     worker: str
     part_number: int
     terms: np.ndarray
-    """One row of `Term` for each of `RoundTask.points`, then for each pending point of which it owes a split."""
+    """One row of `Term` for each of `RoundTask.points`, then for each pending point that lacks one of its splits."""
     moments: np.ndarray
     """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
     curvature: np.ndarray
@@ -222,21 +222,21 @@ class ContributionLayout:
         self._task = task
         self._missing_splits = [frozenset(point.missing_splits) for point in task.pending]
 
-    def find_owed_points(self, splits: Collection[int]) -> list[int]:
+    def find_pending_points(self, splits: Collection[int]) -> list[int]:
         """Return the indices of the pending points that lack one of `splits`."""
         return [index for index, missing in enumerate(self._missing_splits) if not missing.isdisjoint(splits)]
 
     def compute_sizes(self, splits: Collection[int], is_supplement: bool = False) -> list[tuple[int, int]]:
         """Return (length, bytes per value) for each of `Contribution.get_arrays`."""
-        task, owed = self._task, self.find_owed_points(splits)
-        has_moments = task.base is None or any(task.pending[index].is_start for index in owed)
+        task, pending_indices = self._task, self.find_pending_points(splits)
+        has_moments = task.base is None or any(task.pending[index].is_start for index in pending_indices)
         scored_count = len(task.candidates) + (task.current_point is not None)
         has_steps = task.kind is RoundKind.DETERMINANTAL and not is_supplement
         curvature_count = len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement))
         if task.row_source is RowSource.CHECK_SAMPLES:
             curvature_count += len(SamplingField) + 2 * len(ClassField) * len(task.score_ages)
         return [
-            ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
+            ((len(task.points) + len(pending_indices)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
             (task.scoring_query.value_count if task.scoring_query else curvature_count, 8),
             ((len(task.candidates) * task.dimension + 1) * has_steps, 8),

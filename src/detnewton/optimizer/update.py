@@ -14,21 +14,22 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RoundKind, WeightDiagnostics
 from detnewton.numerics.linear_solver import REPRODUCIBLE_ARITHMETIC
 from detnewton.numerics.summation import compute_dot, sum_rows
-from detnewton.optimizer import convergence, line_search, missing_splits, planning, precision, standard_errors, start
-from detnewton.optimizer.convergence import GAP_TOLERANCE
-from detnewton.optimizer.methods import get_method
-from detnewton.optimizer.quantization import add_random_shifts, build_shift_query, quantize_coefficients
-from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
-from detnewton.optimizer.responses import Responses, RoundInputs
-from detnewton.optimizer.result import MIN_OBJECTIVE, Convergence, find_failure, summarize_optimum
-from detnewton.optimizer.scoring_error import (
+from detnewton.optimizer import line_search, missing_splits, planning, standard_errors, start
+from detnewton.optimizer.accuracy import convergence, precision
+from detnewton.optimizer.accuracy.convergence import GAP_TOLERANCE
+from detnewton.optimizer.accuracy.quantization import add_random_shifts, build_shift_query, quantize_coefficients
+from detnewton.optimizer.accuracy.scoring_error import (
     ScoringQuery,
     bound_measured_change,
     bound_worst_case,
     build_query,
     estimate_term_sizes,
 )
+from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
+from detnewton.optimizer.responses import Responses, RoundInputs
+from detnewton.optimizer.result import MIN_OBJECTIVE, Convergence, find_failure, summarize_optimum
 from detnewton.optimizer.selection import compare_points, select_candidate
 from detnewton.optimizer.state import GradientRounding, OptimizerState, Point, SecantPair
 from detnewton.optimizer.step import (

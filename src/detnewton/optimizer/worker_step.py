@@ -24,18 +24,18 @@ from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_executor, map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.objective.basis import choose_origins
+from detnewton.optimizer.accuracy.precision import choose_raw_damping
+from detnewton.optimizer.accuracy.quantization import RowReservoir, search_shifts
+from detnewton.optimizer.accuracy.scoring_error import measure_changes
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
-from detnewton.optimizer.precision import choose_raw_damping
-from detnewton.optimizer.quantization import RowReservoir, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.scoring_error import measure_changes
-from detnewton.optimizer.served_sums import ServedSumsCache
-from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
+from detnewton.optimizer.statistics.served_sums import ServedSumsCache
+from detnewton.optimizer.statistics.snapshot_sums import SnapshotAccumulator
+from detnewton.optimizer.statistics.validation import SliceScores, compute_scores, correct_margins, score_slice
 from detnewton.optimizer.summaries.gate_noise import ClassSums
 from detnewton.optimizer.summaries.rows import SummarizedRows
 from detnewton.optimizer.summaries.sampling_error import SamplingErrorSum
 from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, RowSource, Term, encode_moments
-from detnewton.optimizer.validation import SliceScores, compute_scores, correct_margins, score_slice
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,7 +52,7 @@ class _SliceJob(NamedTuple):
     item: WeightedRows
     position: int
     """Of the slice in `item.rows`."""
-    owed_indices: list[int]
+    sent_pending_indices: list[int]
     """Of the pending points that lack its split."""
 
 
@@ -69,7 +69,10 @@ class _Accumulators(NamedTuple):
 
 class _SliceResult(NamedTuple):
     terms: np.ndarray
-    """For the task's points and pending points, with gradients centred at `shifts`. Zeros where nothing is owed."""
+    """For the task's points and pending points, with gradients centred at `shifts`.
+
+    Zeros for a point that lacks no split.
+    """
     shifts: np.ndarray
     hessian: SliceHessian | None
     validation: SliceScores | None
@@ -175,7 +178,7 @@ class WorkerStep:
     ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores], np.ndarray]:
         """The last result has the answer to `task.scoring_query`, or is empty."""
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
-        owed_indices: set[int] = set()
+        sent_pending_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
         snapshots, reservoir, hessian_sum, *_ = accumulators
@@ -190,15 +193,15 @@ class WorkerStep:
             index, rows = item.index, item.rows
             if isinstance(rows, SummarizedRows) and task.row_source in (None, RowSource.FILES):
                 raise ValueError(f"split {index} is summarized, but the request needs every row")
-            owed = [position for position, missing in enumerate(missing_splits) if index in missing]
-            owed_indices.update(owed)
-            if task.base is None or any(task.pending[position].is_start for position in owed):
+            pending_indices = [position for position, missing in enumerate(missing_splits) if index in missing]
+            sent_pending_indices.update(pending_indices)
+            if task.base is None or any(task.pending[position].is_start for position in pending_indices):
                 if get_executor and not rows.has_moments:  # They take a pass over the tiles.
                     get_executor().submit(describe_columns, item).result()
                 else:
                     describe_columns(item)
             slice_indices.extend([index] * len(rows.slices))
-            return [_SliceJob(item, position, owed) for position in range(len(rows.slices))]
+            return [_SliceJob(item, position, pending_indices) for position in range(len(rows.slices))]
 
         def evaluate_slice(job: _SliceJob) -> _SliceResult:
             return _evaluate_slice(task, job, row_count, accumulators)
@@ -226,7 +229,7 @@ class WorkerStep:
         if task.scoring_query and (shift_query := task.scoring_query.shift_query):
             samples = reservoir.get_samples()
             scoring_sums = np.append(scoring_sums, search_shifts(shift_query, task.candidates[0], samples))
-        sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(owed_indices))]
+        sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(sent_pending_indices))]
         return terms[sent_rows], moments, [result.validation for result in results if result.validation], scoring_sums
 
     def _solve_locally(self, task: RoundTask, model: CurvatureModel, terms: np.ndarray, row_count: int) -> np.ndarray:
@@ -260,7 +263,7 @@ def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
 
 
 def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulators: _Accumulators) -> _SliceResult:
-    item, position, owed_indices = job
+    item, position, sent_pending_indices = job
     snapshots, reservoir, hessian_sum, error_sum, class_sums, served_cache = accumulators
     rows, decay, seed = item.rows, item.decay, (item.index, position)
     part = scored_part = rows.slices[position]
@@ -270,7 +273,7 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         part = rows.check_slice
         error_sum.add_summary(rows, part.evaluate_points(task.candidates)[0].margins, decay)
     requests = {index: (point, task.hessian_point) for index, point in enumerate(task.points)}
-    for index in owed_indices:
+    for index in sent_pending_indices:
         requests[len(task.points) + index] = task.pending[index].coefficients, task.pending[index].hessian_point
     points = [point for pair in requests.values() for point in (*pair, task.current_point) if point is not None]
     evaluations = dict(zip(map(id, points), part.evaluate_points(points), strict=True))

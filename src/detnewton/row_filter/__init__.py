@@ -1,1 +1,1 @@
-"""The setting `where`: a condition in SQL's syntax that selects rows. See journal/row-filter.md."""
+"""The setting `where`: a condition in SQL's syntax that selects rows. See journal/decisions/row-filter.md."""

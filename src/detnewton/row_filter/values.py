@@ -7,7 +7,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from typing import Any
 
-from detnewton.cell_text import fold_name, parse_number
+from detnewton.model.cell_text import fold_name, parse_number
 from detnewton.row_filter.tree import (
     ANY_TRUTH,
     FALSE,

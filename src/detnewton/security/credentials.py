@@ -13,9 +13,9 @@ import msgspec
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import InputError
-from detnewton.retrain.messages import WorkerIdentity
 from detnewton.security.tls import TlsFiles
 from detnewton.security.tokens import PoolClaims, Role, TokenVerifier, validate_label
+from detnewton.training.retrain.messages import WorkerIdentity
 
 FORMAT_VERSION = 1
 SECRETS_FILE_NAME = "secrets.json"

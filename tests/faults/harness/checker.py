@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from tests.faults.harness.archive import Archive
-from tests.faults.harness.history import BACKUP_ROLE, Kind
+from tests.faults.harness.history import SPECULATIVE_ROLE, Kind
 from tests.faults.harness.id_checks import ID_GAP_TOLERANCE, compute_id_gap, is_accepted_point, is_sum_of_parts
 from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
@@ -49,7 +49,7 @@ def check_history(cluster, final_models, findings):
     _check_read_order(history, entries, findings)
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
-    findings.counts["splits with backups"] += history.count_splits(BACKUP_ROLE)
+    findings.counts["splits with speculative tasks"] += history.count_splits(SPECULATIVE_ROLE)
     _check_channels(entries, findings)
     previous, previous_by_target, attempts = None, {}, {}
     for version, (entry, *_) in entries.items():
@@ -345,9 +345,9 @@ def _check_admission(stored, history, findings):
         is_unchanged = all(sorted(item["parts"][0][0]) == indices for item in sent)
         findings.require(is_unchanged, "P1", f"{label} counts a part of {worker} for other splits than it covers")
         for item in sent[:1]:
-            is_backup = item["parts"][0][1]
-            findings.counts["backups"] += is_backup
-            tasks = (task for task in item["tasks"] if (task.role == BACKUP_ROLE) == is_backup)
+            is_speculative = item["parts"][0][1]
+            findings.counts["speculative tasks"] += is_speculative
+            tasks = (task for task in item["tasks"] if (task.role == SPECULATIVE_ROLE) == is_speculative)
             is_allocated = {task.split_index for task in tasks if _matches_table(task, stored)} >= set(indices)
             findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
 

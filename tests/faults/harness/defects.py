@@ -6,13 +6,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.id_optimizer.step import IdStep
-from detnewton.retrain import collector, optimizers
-from detnewton.retrain.collector import Collector
-from detnewton.retrain.coverage import Coverage
-from detnewton.retrain.messages import RejectionReason
-from detnewton.scheduler.scheduler import Scheduler
-from detnewton.storage.archive import appender
-from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.log import appender
+from detnewton.storage.log.version_log import VersionLog
+from detnewton.training.retrain import collector, optimizers
+from detnewton.training.retrain.collector import Collector
+from detnewton.training.retrain.coverage import Coverage
+from detnewton.training.retrain.messages import RejectionReason
+from detnewton.training.scheduler.scheduler import Scheduler
 
 
 def remove_fence():
@@ -34,14 +34,14 @@ def remove_duplicate_check():
         with patch.multiple(self, tags={}, is_covered=mask, _is_in_primary_part=mask, _stepping_workers=set()):
             return check_part(self, *arguments)
 
-    def is_allocated(_self, worker, splits, is_backup):
-        return set(splits) <= set(worker.attempted_backups if is_backup else worker.primaries)
+    def is_allocated(_self, worker, splits, is_speculative):
+        return set(splits) <= set(worker.attempted_speculative_tasks if is_speculative else worker.primaries)
 
     Collector._check_part, Scheduler.is_allocated = check_part_alone, is_allocated
 
 
-def count_redundant_backups():
-    """Each part still counts once, but a backup counts beside the primary part that has its split."""
+def count_redundant_speculative_tasks():
+    """Each part still counts once, but a speculative task counts beside the primary part that has its split."""
     select_parts = Collector.select_parts
 
     def select_all_parts(self):

@@ -2,12 +2,12 @@
 
 import asyncio
 
-from detnewton.retrain.commit import ClosedRound
+from detnewton.training.retrain.commit import ClosedRound
+from testing.commands import run_command
 from tests.faults.harness import faults
 from tests.faults.harness.concurrent_workload import REQUESTS
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.waiting import block_while_exists, wait_until
-from tests.support.commands import run_command
 
 
 def install_step_hangs(directory):

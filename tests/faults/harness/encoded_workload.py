@@ -8,11 +8,11 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from detnewton.data.data_file import DataFile
-from detnewton.data.manifest import build_manifest, write_manifest
+from detnewton.datasets.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
+from detnewton.readers.stores.data_file import DataFile
+from testing.shards import write_columns
 from tests.faults.harness.waiting import block_while_exists
-from tests.support.shards import write_columns
 
 SHARDS = [f"small-{index:03}" for index in range(400)]
 SETTINGS = {"missing": "indicator", "categorical": ["device"]}

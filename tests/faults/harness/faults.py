@@ -147,7 +147,10 @@ async def disturb_submissions(cluster, fault, probability):
 
 @asynccontextmanager
 async def withhold_submissions(cluster, name):
-    """The worker lists, loads and reports its progress, but its answers do not arrive. In a pool, it gets backups."""
+    """The worker lists, loads and reports its progress, but its answers do not arrive.
+
+    In a pool, it gets speculative tasks.
+    """
     with cluster.worker_links.hold_messages(lambda node, message: node == name and message["type"] == "Submission"):
         yield
 

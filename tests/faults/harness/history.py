@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-ANSWERED_ROLE, BACKUP_ROLE, RECALLED_ROLE, PRELOAD_ROLE = 2, 3, 5, 6
+ANSWERED_ROLE, SPECULATIVE_ROLE, RECALLED_ROLE, PRELOAD_ROLE = 2, 3, 5, 6
 ACCEPTED = "accepted"
 DEFAULT_MODEL = "default"
 TRAFFIC_FILE_NAME = "traffic.pickle"
@@ -101,7 +101,7 @@ class History:
         allocations = [item for item in self.allocations[worker, self.layout_ids.get(tag)] if item["epoch"] == tag[2]]
         current = [Task(*task) for item in allocations if item["request_digest"] == tag[3] for task in item["tasks"]]
         previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
-        tasks = current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
+        tasks = current + [task for task in map(Task._make, previous) if task.role != SPECULATIVE_ROLE]
         return [task for task in tasks if task.role != PRELOAD_ROLE]
 
     def count_splits(self, role):

@@ -7,9 +7,9 @@ from functools import lru_cache
 
 import numpy as np
 
+from testing.reference import Dataset, compute_objective, read_dataset, solve_reference
 from tests.faults.harness.decoding import decode_plain
 from tests.faults.harness.id_recomputation import decode_sparse, decode_vocabulary
-from tests.support.reference import Dataset, compute_objective, read_dataset, solve_reference
 
 ID_GAP_TOLERANCE = 1e-6
 _SUM_TOLERANCE = 3 * 2.0**-24

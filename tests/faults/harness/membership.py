@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.config.deployment import write_config
+from testing.commands import run_command
 from tests.faults.harness import faults
 from tests.faults.harness.history import Kind
 from tests.faults.harness.waiting import wait_until
-from tests.support.commands import run_command
 
 EVICTION_TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)
 

@@ -100,7 +100,7 @@ async def stop_worker_of_11_percent(trial):
     return status
 
 
-def is_backup(message):
+def is_speculative(message):
     return message["type"] == "Submission" and message["parts"][0][1]
 
 
@@ -122,24 +122,24 @@ async def release_part(trial, submission):
     return (await wait_until(lambda: trial.history.get_replies(submission), "the leader replies to the part"))[0]
 
 
-async def answer_from_primary_and_backup(trial, is_primary_first=False):
+async def answer_from_primary_and_speculative_task(trial, is_primary_first=False):
     """Two parts with a common split arrive in one open round. Return the retrain id and the replies, in that order."""
     history, primary = trial.history, POOL[2]
 
-    def is_overlapping_backup(node, message):
-        if node not in POOL or not is_backup(message):
+    def is_overlapping_speculative_task(node, message):
+        if node not in POOL or not is_speculative(message):
             return False
         tasks = history.list_tasks(primary, tuple(message["tag"]))
         return any([task.split_index] == message["parts"][0][0] for task in tasks)
 
-    def find_backup():
+    def find_speculative_task():
         sent = ((node, message) for node in POOL for message in history.list_submissions(node, retrain_id))
-        return next((message for node, message in sent if is_overlapping_backup(node, message)), None)
+        return next((message for node, message in sent if is_overlapping_speculative_task(node, message)), None)
 
-    with trial.cluster.worker_links.hold_messages(is_overlapping_backup):
+    with trial.cluster.worker_links.hold_messages(is_overlapping_speculative_task):
         async with faults.withhold_submissions(trial.cluster, primary), keep_first_round_open(trial) as retrain_id:
             parts = [await wait_for_first_part(trial, primary, retrain_id)]
-            parts.append(await wait_until(find_backup, f"a backup of a split of {primary} is sent"))
+            parts.append(await wait_until(find_speculative_task, f"a speculative task of a split of {primary} is sent"))
             replies = [await release_part(trial, part) for part in (parts if is_primary_first else parts[::-1])]
     await trial.wait_for_versions()
     return retrain_id, replies

@@ -10,7 +10,7 @@ from functools import partial
 from tests.faults.harness import faults
 from tests.faults.harness.cluster import POOL, RELAYS, STANDBY, WORKERS
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import BackupStage, Stage
+from tests.faults.harness.stages import SpeculationStage, Stage
 from tests.faults.harness.worker_links import MessageFault
 
 PROCESS_FAULTS = {"kill": faults.kill_node, "pause": faults.pause_node}
@@ -54,7 +54,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Episode:
-    stage: Stage | BackupStage
+    stage: Stage | SpeculationStage
     """The first fault is injected while the leader is stopped at this stage."""
     faults: list[Fault]
 
@@ -73,8 +73,10 @@ def draw_episodes(seed, replica_count, part_index=0, part_count=1):
             yield _draw_episode(generator, replica_count, generator.choice(list(Stage)), first_fault, replica_faults)
 
 
-def add_backups(episodes, seed):
-    """Adapt `episodes` to a pool: a second worker fails in each, and every third starts at the start of a backup."""
+def add_speculative_tasks(episodes, seed):
+    """Adapt `episodes` to a pool: a second worker fails in each, and every third starts at the start of a speculative
+    task.
+    """
     generator = random.Random(f"moves/{seed}")
 
     def draw_fault(kind, role):
@@ -90,7 +92,7 @@ def add_backups(episodes, seed):
             first_fault = replace(
                 draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS]), "leader"), start_seconds=0
             )
-            yield Episode(generator.choice(list(BackupStage)), [first_fault, *added, episode.faults[-1]])
+            yield Episode(generator.choice(list(SpeculationStage)), [first_fault, *added, episode.faults[-1]])
 
 
 def add_terminations(episodes):
@@ -148,7 +150,7 @@ async def run_episode(trial, episode):
     """Inject and heal the episode's faults. Roles are resolved at its start."""
     cluster = trial.cluster
     async with contextlib.AsyncExitStack() as breakpoint_stack, asyncio.TaskGroup() as tasks:
-        if isinstance(episode.stage, BackupStage):
+        if isinstance(episode.stage, SpeculationStage):
             old_owner = random.Random(episode.faults[0].seed).choice(POOL[2:])
             await breakpoint_stack.enter_async_context(faults.withhold_submissions(cluster, old_owner))
         leader = await breakpoint_stack.enter_async_context(trial.stop_leader_at(episode.stage))

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 from scipy.special import expit
 
-from tests.support.shards import write_columns
+from testing.shards import write_columns
 
 SHARD_COUNT = 12
 SITE_COUNT = 3

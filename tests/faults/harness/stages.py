@@ -4,13 +4,13 @@ import asyncio
 import enum
 import signal
 
-from detnewton.nodes.coordinator.runner import RetrainRunner
+from detnewton.nodes.coordinator.retrains.runner import RetrainRunner
 from detnewton.nodes.transport.hub import Hub
-from detnewton.scheduler.messages import TaskRole
-from detnewton.storage.archive import appender
-from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.recovery.runner import MemberRunner
 from detnewton.storage.consensus.recovery.supervisor import MemberSupervisor
+from detnewton.storage.log import appender
+from detnewton.storage.log.version_log import VersionLog
+from detnewton.training.scheduler.messages import TaskRole
 
 _IN_FLIGHT_SECONDS = 0.001
 
@@ -26,17 +26,17 @@ class Stage(enum.IntEnum):
     COMMIT_CONFIRMED = enum.auto()
 
 
-class BackupStage(enum.IntEnum):
-    """The stages of the start of a backup in a pool."""
+class SpeculationStage(enum.IntEnum):
+    """The stages of the start of a speculative task in a pool."""
 
-    BACKUP_DECIDED = len(Stage) + 1
-    BACKUP_SENT = enum.auto()
+    SPECULATIVE_TASK_DECIDED = len(Stage) + 1
+    SPECULATIVE_TASK_SENT = enum.auto()
 
 
 class RecoveryStage(enum.IntEnum):
     """The stages of a replica's return. Those of an admission and a promotion need a running quorum."""
 
-    ARCHIVE_IN_REPAIR = len(Stage) + len(BackupStage) + 1
+    ARCHIVE_IN_REPAIR = len(Stage) + len(SpeculationStage) + 1
     ARCHIVE_REPAIRED = enum.auto()
     ADMISSION_IN_FLIGHT = enum.auto()
     START_DECIDED = enum.auto()
@@ -107,9 +107,9 @@ def install_breakpoints(control):
     set_request, send_allocation = Hub.set_request, Hub.send_allocation
 
     def send_allocation_with_breakpoints(hub, allocation):
-        if any(task.role is TaskRole.BACKUP for task in allocation.tasks):
-            stop_at(BackupStage.BACKUP_DECIDED)
-            stop_soon(BackupStage.BACKUP_SENT)
+        if any(task.role is TaskRole.SPECULATIVE for task in allocation.tasks):
+            stop_at(SpeculationStage.SPECULATIVE_TASK_DECIDED)
+            stop_soon(SpeculationStage.SPECULATIVE_TASK_SENT)
         send_allocation(hub, allocation)
 
     def set_request_with_breakpoint(hub, request, *arguments):

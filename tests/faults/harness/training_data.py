@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 
+from testing.reference import Dataset, compute_objective, read_dataset, solve_reference
 from tests.faults.harness.snapshots import ROW_FILTERS, get_hour, get_site
-from tests.support.reference import Dataset, compute_objective, read_dataset, solve_reference
 
 
 @dataclass(frozen=True)

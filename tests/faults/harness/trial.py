@@ -9,6 +9,7 @@ from http import HTTPStatus
 
 import uvloop
 
+from testing.commands import run_command
 from tests.faults.harness import faults
 from tests.faults.harness.checker import Findings, check_history
 from tests.faults.harness.clients import Clients
@@ -18,7 +19,6 @@ from tests.faults.harness.history import DEFAULT_MODEL, TRAFFIC_FILE_NAME, Histo
 from tests.faults.harness.schedule import run_episode
 from tests.faults.harness.snapshots import ID_SETTINGS
 from tests.faults.harness.waiting import LivenessError, wait_until
-from tests.support.commands import run_command
 
 _POLL_INTERVAL_SECONDS = 0.05
 _CONCURRENT_READ_COUNT = 64

@@ -19,7 +19,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def audit_history(arguments: argparse.Namespace) -> None:
-    from detnewton.storage.archive.audit import audit_directory
+    from detnewton.storage.audit.auditor import audit_directory
 
     report = audit_directory(arguments.state_directory)
     lines = [

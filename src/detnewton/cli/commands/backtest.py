@@ -116,9 +116,9 @@ def _list_snapshots(arguments: argparse.Namespace, client: Client | None) -> tup
     if client:
         listing = client.list_snapshots(*bounds)
     else:
-        from detnewton.data.errors import translate_path_errors
-        from detnewton.data.listing import DataLocation
-        from detnewton.nodes.coordinator.snapshot_range import list_snapshot_range
+        from detnewton.datasets.listing import DataLocation
+        from detnewton.nodes.coordinator.inputs.snapshot_range import list_snapshot_range
+        from detnewton.readers.errors import translate_path_errors
 
         with translate_path_errors():
             listing = list_snapshot_range(DataLocation(arguments.root), *bounds)

@@ -33,7 +33,7 @@ def add_skip_damaged_option(parser: argparse.ArgumentParser) -> None:
 
 
 def write_backup(arguments: argparse.Namespace) -> None:
-    from detnewton.storage.archive.backup import create_backup
+    from detnewton.storage.backup.operations import create_backup
 
     report = create_backup(
         arguments.state_directory,

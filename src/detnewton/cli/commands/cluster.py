@@ -112,7 +112,7 @@ def run_cluster(arguments: argparse.Namespace) -> None:
 
 def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     from detnewton.cluster.shards import ShardWatcher
-    from detnewton.data.table_logs.roots import detect_table_format
+    from detnewton.datasets.table_logs.roots import detect_table_format
 
     if not cluster.topology.pool_size and detect_table_format(str(data_directory)):
         raise InputError(f"{data_directory} is a table, which needs a pool: pass --workers")

@@ -20,7 +20,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.model import Model
 
 if TYPE_CHECKING:
-    from detnewton.export.segment_reports import EvaluationReport
+    from detnewton.evaluation.segment_reports import EvaluationReport
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
@@ -66,7 +66,7 @@ def evaluate_model(arguments: argparse.Namespace) -> None:
             )
         arguments.label = model.label
 
-    from detnewton.export.evaluation import evaluate_files, has_column
+    from detnewton.evaluation.evaluator import evaluate_files, has_column
 
     if arguments.negative_sampling_rate is None and (rate := model.negative_sampling_rate) < 1:
         arguments.negative_sampling_rate = rate

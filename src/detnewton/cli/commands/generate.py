@@ -6,7 +6,7 @@ from pathlib import Path
 
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import print_result
-from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.datasets.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 
 NUMERIC_OPTIONS = (
     ("--shards", "shard_count", "number of files"),
@@ -43,7 +43,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 def generate_data(arguments: argparse.Namespace) -> None:
     spec = SyntheticSpec(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(SyntheticSpec)})
 
-    from detnewton.data.synthetic.files import write_snapshot
+    from detnewton.datasets.synthetic.files import write_snapshot
 
     paths = write_snapshot(spec, arguments.output_directory, arguments.shard)
     text = f"wrote {len(paths)} shards to {arguments.output_directory}"

@@ -12,9 +12,9 @@ from detnewton.config.deployment import DeploymentConfig, write_config
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE, WorkerConfig
-from detnewton.data.names import validate_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import TrainingSettings
+from detnewton.readers.names import validate_name
 
 CONFIG_FILE_NAME = "deployment.toml"
 CREDENTIAL_DIRECTORY_NAME = "credentials"
@@ -216,7 +216,7 @@ def _check_distinct_ports(arguments: argparse.Namespace) -> None:
 
 
 def _find_shards(arguments: argparse.Namespace) -> tuple[str, ...]:
-    from detnewton.data.snapshots import list_shards
+    from detnewton.datasets.snapshots import list_shards
 
     shards = {*arguments.shard, *(list_shards(arguments.shards_from) if arguments.shards_from else ())}
     for shard in shards:

@@ -20,8 +20,8 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def describe_snapshot(arguments: argparse.Namespace) -> None:
-    from detnewton.data.errors import translate_path_errors
-    from detnewton.data.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
+    from detnewton.datasets.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
+    from detnewton.readers.errors import translate_path_errors
 
     settings = build_settings(arguments, DataSettings)
     with translate_path_errors():

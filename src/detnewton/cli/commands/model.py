@@ -10,9 +10,9 @@ from detnewton.cli.output import format_table, format_time, print_json, print_pr
 from detnewton.cli.progress import describe_model, describe_replacement
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.export.formats import ExportFormat, export_model
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
+from detnewton.model.export.formats import ExportFormat, export_model
 
 DEFAULT_VERSION_COUNT = 20
 

@@ -25,7 +25,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 def predict_file(arguments: argparse.Namespace) -> None:
     model, dialect = Model.load(arguments.model), build_settings(arguments, CsvDialect)
 
-    from detnewton.export.predictions import score_file
+    from detnewton.evaluation.predictions import score_file
 
     row_count = score_file(model, arguments.input, arguments.output, arguments.keep, dialect)
     if arguments.output:

@@ -26,7 +26,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def restore_replica(arguments: argparse.Namespace) -> None:
-    from detnewton.storage.archive.backup import restore_backup
+    from detnewton.storage.backup.operations import restore_backup
 
     report = restore_backup(
         arguments.backup_directory,

@@ -6,8 +6,8 @@ from contextlib import contextmanager, suppress
 
 from detnewton.api import HEARTBEAT_SECONDS
 from detnewton.concurrency.tasks import start_task
-from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.version_log import VersionLog
 
 _HEARTBEAT = b"HTTP/1.1 100 Continue\r\n\r\n"
 """The only interim status that `http.client` skips."""

@@ -9,7 +9,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.nodes.coordinator.http.application import create_application
 from detnewton.nodes.coordinator.http.listener import serve_http
-from detnewton.nodes.coordinator.leader import Leader
+from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.replica_set import follow_replica_set
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
@@ -19,9 +19,9 @@ from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
-from detnewton.storage.archive.replica_list import ReplicaList
-from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.service import open_consensus
+from detnewton.storage.log.replica_list import ReplicaList
+from detnewton.storage.log.service import History
 
 logger = logging.getLogger(__name__)
 

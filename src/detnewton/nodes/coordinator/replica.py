@@ -14,20 +14,20 @@ from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
-from detnewton.nodes.coordinator.handover import Reachability, resign_when_isolated
 from detnewton.nodes.coordinator.heartbeats import HeartbeatSender
-from detnewton.nodes.coordinator.leader import Leader, LiveState
-from detnewton.nodes.coordinator.root_probe import RootProbe
-from detnewton.nodes.coordinator.snapshots import create_location
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
-from detnewton.nodes.coordinator.versions import TrainingDateCache
+from detnewton.nodes.coordinator.inputs.root_probe import RootProbe
+from detnewton.nodes.coordinator.inputs.snapshots import create_location
+from detnewton.nodes.coordinator.leadership.handover import Reachability, resign_when_isolated
+from detnewton.nodes.coordinator.leadership.leader import Leader, LiveState
+from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
+from detnewton.nodes.coordinator.reporting.versions import TrainingDateCache
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.storage.archive.entry import Channel
-from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
-from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.service import Consensus
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.entry import Channel
+from detnewton.storage.log.service import History
+from detnewton.storage.log.version_log import VersionLog
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"

@@ -11,7 +11,7 @@ from detnewton.id_optimizer.sums import IdSums, add_id_sums
 from detnewton.id_optimizer.task import IdTask
 from detnewton.nodes.transport.frames import compute_contribution_limit
 from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
-from detnewton.retrain.messages import Part, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
+from detnewton.training.retrain.messages import Part, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
 
 _BATCH_BYTES = 112 << 10
 """A batch without Hessians is sent at this size, so that the leader handles it while the next one fills."""
@@ -19,7 +19,7 @@ MAX_SUBMISSION_BYTES = 16 << 20
 """Of the contributions and parts in one submission of several answers. It is far below the leader's message limit."""
 _BATCH_DELAY_SECONDS = 0.005
 # A sum is sent when arrivals pause. The pause and the longest delay grow with the round's duration, so that they
-# cost a bounded share of it. See journal/relay-batching.md.
+# cost a bounded share of it. See journal/decisions/relay-batching.md.
 _QUIET_SHARE, _MIN_QUIET_SECONDS, _MAX_QUIET_SECONDS = 0.1, 0.1, 0.25
 _DELAY_SHARE, _MIN_DELAY_SECONDS = 0.3, 0.4
 _QUIET_TRANSFER_SHARE, _DELAY_TRANSFER_SHARE = 0.2, 0.4

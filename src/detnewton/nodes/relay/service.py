@@ -19,7 +19,8 @@ from detnewton.nodes.transport.frames import LAST_RESORT_DELAY_SECONDS, PathMess
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.uplink import Link, Uplink
-from detnewton.retrain.messages import (
+from detnewton.security.tokens import TokenVerifier
+from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
     Rejection,
@@ -29,8 +30,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, WorkerProgress
-from detnewton.security.tokens import TokenVerifier
+from detnewton.training.scheduler.messages import Allocation, WorkerProgress
 
 logger = logging.getLogger(__name__)
 

@@ -21,7 +21,7 @@ from aiohttp import ClientWebSocketResponse, WebSocketError, WSCloseCode, WSMess
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.negotiation import MIN_PROTOCOL_VERSION
 from detnewton.numerics.tile_memory import create_mapping
-from detnewton.retrain.messages import RejectionReason
+from detnewton.training.retrain.messages import RejectionReason
 
 MessageT = TypeVar("MessageT")
 
@@ -40,11 +40,14 @@ _BULK_TIMEOUT_SECONDS = 60
 _KEEPALIVE_IDLE_SECONDS = 2
 _RECEIPT_INTERVAL_SECONDS = 0.25
 _STALL_INTERVAL_COUNT = 4
-"""Silent receipt intervals, with a message unconfirmed, until a stall is reported. See journal/standby-paths.md."""
+"""Silent receipt intervals, with a message unconfirmed, until a stall is reported.
+
+See journal/decisions/standby-paths.md.
+"""
 
 
 class Heartbeat(NamedTuple):
-    """Detects a stopped process. The kernel detects an unreachable host sooner; see journal/liveness.md."""
+    """Detects a stopped process. The kernel detects an unreachable host sooner; see journal/decisions/liveness.md."""
 
     interval_seconds: float = 5.0
     """Time between checks; a heartbeat is sent at each."""

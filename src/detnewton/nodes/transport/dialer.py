@@ -30,7 +30,7 @@ from detnewton.nodes.transport.negotiation import (
     get_supported_versions,
 )
 from detnewton.nodes.transport.uplink import Link, Uplink
-from detnewton.retrain.messages import WorkerIdentity
+from detnewton.training.retrain.messages import WorkerIdentity
 
 logger = logging.getLogger(__name__)
 

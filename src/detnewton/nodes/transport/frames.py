@@ -1,4 +1,4 @@
-"""The messages of a connection, beyond those of `retrain.messages`, and their size limits.
+"""The messages of a connection, beyond those of `training.retrain.messages`, and their size limits.
 
 Downstream is from a hub (on a replica or a relay) to its client (a relay or a worker); upstream is the reverse.
 """
@@ -8,7 +8,7 @@ import msgspec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.optimizer.task import RoundTask, count_hessian_values
-from detnewton.retrain.messages import (
+from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
     ListingRequest,
@@ -16,7 +16,7 @@ from detnewton.retrain.messages import (
     RoundRequest,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation
+from detnewton.training.scheduler.messages import Allocation
 
 LAST_RESORT_PARAMETER = "last_resort"
 """In the handshake's query: the worker has no other path, so a relay accepts it even without a link to the leader."""

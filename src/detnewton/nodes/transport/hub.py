@@ -43,7 +43,9 @@ from detnewton.nodes.transport.frames import (
 )
 from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
-from detnewton.retrain.messages import (
+from detnewton.security.http import build_unauthorized_error, get_bearer_token
+from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, RelayClaims, TokenVerifier, WorkerClaims
+from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
     ListingRequest,
@@ -56,9 +58,7 @@ from detnewton.retrain.messages import (
     list_senders,
     reject_contribution,
 )
-from detnewton.scheduler.messages import Allocation
-from detnewton.security.http import build_unauthorized_error, get_bearer_token
-from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, RelayClaims, TokenVerifier, WorkerClaims
+from detnewton.training.scheduler.messages import Allocation
 
 logger = logging.getLogger(__name__)
 

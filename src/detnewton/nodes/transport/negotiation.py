@@ -2,7 +2,7 @@
 
 A client names its lowest version in the handshake's path and its highest in the query, and the hub answers with the
 highest common one. A release that changes a message adds a version, keeps the previous one, and encodes for each
-connection by `MessageChannel.protocol_version`. See journal/rolling-changes.md.
+connection by `MessageChannel.protocol_version`. See journal/decisions/rolling-changes.md.
 """
 
 from collections.abc import Mapping

@@ -18,7 +18,7 @@ from detnewton.nodes.transport.frames import (
     WorkerLiveness,
     WorkerReplaced,
 )
-from detnewton.retrain.messages import Acknowledgement, ListingRequest, Rejection, WorkerIdentity
+from detnewton.training.retrain.messages import Acknowledgement, ListingRequest, Rejection, WorkerIdentity
 
 _MAX_CONNECTIONS_PER_CLIENT = 4
 _MAX_QUEUED_REPLIES_PER_WORKER = 1024

@@ -1,7 +1,7 @@
 """A worker's or a relay's view of all its hubs: follows the one with the newest epoch.
 
 Links that lead to the same leader form a group, ordered by rank. A link is subscribed to its hub's state unless a
-link of lower rank in its group is open and not suspected of a stall. See journal/standby-paths.md.
+link of lower rank in its group is open and not suspected of a stall. See journal/decisions/standby-paths.md.
 """
 
 import asyncio
@@ -37,7 +37,7 @@ from detnewton.nodes.transport.frames import (
     needs_reference,
 )
 from detnewton.nodes.transport.references import ReferenceCache
-from detnewton.retrain.messages import (
+from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
     ListingRequest,
@@ -46,7 +46,7 @@ from detnewton.retrain.messages import (
     RoundRequest,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation
+from detnewton.training.scheduler.messages import Allocation
 
 logger = logging.getLogger(__name__)
 

@@ -9,14 +9,14 @@ from detnewton.formats.splits import Split, SplitSummary
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
-from detnewton.retrain.messages import RoundRequest
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.training.retrain.messages import RoundRequest
+from detnewton.training.scheduler.messages import SplitFailure
 
 
 class AllocatedSplit(NamedTuple):
     split: Split
     age: int
-    is_backup: bool
+    is_speculative: bool
     fingerprint_digest: int = 0
     """As in `Task`."""
 

@@ -2,7 +2,7 @@
 
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.splits import MAX_ERROR_LENGTH, SplitSize
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.training.scheduler.messages import SplitFailure
 
 
 class InvalidShardError(InputError):

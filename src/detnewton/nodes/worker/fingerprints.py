@@ -3,16 +3,16 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
-from detnewton.data.fingerprint import is_sampled
-from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest
-from detnewton.data.snapshots import DataFile
+from detnewton.datasets.fingerprint import is_sampled
+from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
+from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.block_lists import MAX_SINGLE_BLOCK_BYTES
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.nodes.worker.failures import shorten_message
 from detnewton.nodes.worker.inventory import Listing
-from detnewton.retrain.messages import Assignment
-from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
+from detnewton.training.retrain.messages import Assignment
+from detnewton.training.scheduler.messages import ShardFingerprints, SnapshotFingerprints
 
 
 def poll_reports(
@@ -29,14 +29,14 @@ def poll_reports(
     groups: dict[tuple[str, str], dict[str, DataFile]] = defaultdict(dict)
     for snapshot in snapshots:
         item = listing.snapshots[snapshot]
-        for entry in item.holding.files or ():
+        for entry in item.file_inventory.files or ():
             groups[snapshot, entry.shard][entry.path] = (item.files or {})[entry.path]
     shard_requests, file_requests = {}, {}
     has_input_error = isinstance(listing.find_error(), InputError)
     for (snapshot, shard), files in groups.items():
         if snapshot in assignment.shard_fingerprint_snapshots:
             shard_requests[snapshot, shard] = build_shard_request(files.values())
-        needs_every_file = has_input_error or snapshot not in assignment.authority_snapshots
+        needs_every_file = has_input_error or snapshot not in assignment.expected_fingerprint_snapshots
         for path, file in list(files.items()):
             if (mismatch := cache.get_mismatch(file)) or needs_every_file:
                 file_requests[snapshot, path] = _list_file_requests(assignment, snapshot, file, mismatch)
@@ -70,7 +70,7 @@ def poll_reports(
             shards[snapshot][shard] = report
     reports = {}
     for snapshot, items in shards.items():
-        digest = listing.snapshots[snapshot].holding.digest
+        digest = listing.snapshots[snapshot].file_inventory.digest
         reports[snapshot] = SnapshotFingerprints(digest, compute_digest(encode_value((digest, items)))[:16], items)
     return reports, all(result and result.fingerprint for result in results.values())
 

@@ -14,10 +14,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.data.fingerprint_cache import FingerprintCache
-from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
-from detnewton.data.scans import MemoryPolicy
-from detnewton.data.snapshots import DataFile
+from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.cache.scans import MemoryPolicy
+from detnewton.datasets.fingerprint_cache import FingerprintCache
+from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RoundKind
@@ -37,9 +37,9 @@ from detnewton.objective.id_fields import plan_encoding
 from detnewton.optimizer.summaries.anchor import build_anchor
 from detnewton.optimizer.task import RoundTask, RowSource
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
-from detnewton.scheduler.division import Division, choose_first_splits
-from detnewton.scheduler.messages import SplitFailure, compute_split_key
+from detnewton.training.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
+from detnewton.training.scheduler.division import Division, choose_first_splits
+from detnewton.training.scheduler.messages import SplitFailure, compute_split_key
 
 logger = logging.getLogger(__name__)
 
@@ -104,7 +104,7 @@ class SplitHost:
         keys, ages = [], {snapshot: age for age, snapshot in enumerate(self._assignment.snapshots)}
         for key, (snapshot, split) in splits.items():
             with suppress(DetnewtonError, KeyError):
-                source = self._build_own_source(AllocatedSplit(split, ages[snapshot], is_backup=False))
+                source = self._build_own_source(AllocatedSplit(split, ages[snapshot], is_speculative=False))
                 keys += [key] * self._pipeline.is_cached(source)
         return keys
 
@@ -113,12 +113,14 @@ class SplitHost:
         listing, snapshots, settings = self.listing, self._assignment.snapshots, self._assignment.data_settings
         if not (names := listing.feature_names) or settings.needs_encoding:
             return {}
-        files = [item.holding.files or [] for item in listing.snapshots.values()]
+        files = [item.file_inventory.files or [] for item in listing.snapshots.values()]
         if self._identity.shard is None:
             groups = [choose_first_splits(self._identity.name, files[0], listing.row_group_byte_count)]
         else:
             groups = [list(Division().build_splits(items)) for items in files]
-        splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
+        splits = [
+            AllocatedSplit(split, age, is_speculative=False) for age, group in enumerate(groups) for split in group
+        ]
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
         self._allocate_splits(sources, _plan_columns(names, settings))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
@@ -177,7 +179,7 @@ class SplitHost:
             scan = self._scans[number] = self._pipeline.start_scan(() if request.is_pilot else splits, slot=self._slot)
             scan.indices = splits * request.is_pilot  # A pilot's part stands for them, whichever of their rows it has.
             source = request.tag.round_number, {index: self._splits[index].split for index in splits}, request.columns
-            primaries = [index for index, split in self._splits.items() if not split.is_backup]
+            primaries = [index for index, split in self._splits.items() if not split.is_speculative]
             row_count = self._pipeline.estimate_row_count(primaries, self._slot)
 
             def evaluate() -> PartResult | None:
@@ -223,7 +225,7 @@ class SplitHost:
         """Return the source of an allocated split. None of its rows is used unless its files are the expected ones."""
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
         find_files = self.listing.find_files if digest else self.listing.locate_root_files
-        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_backup)
+        source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
         is_expected = digest or any(entry.fingerprint for entry in split.files)
         return self._add_verification(source, digest) if is_expected else source
 
@@ -232,8 +234,8 @@ class SplitHost:
 
     def _add_verification(self, source: SplitSource, digest: int | None) -> SplitSource:
         assignment, listing = self._assignment, self.listing
-        is_copy = not listing.snapshots[source.snapshot].holding.is_root_path
-        needs_whole_files = is_copy and source.snapshot not in assignment.authority_snapshots
+        is_copy = not listing.snapshots[source.snapshot].file_inventory.is_root_path
+        needs_whole_files = is_copy and source.snapshot not in assignment.expected_fingerprint_snapshots
         verification = SplitVerification(
             self._fingerprints, listing.location, assignment.data_settings.label, source, digest, needs_whole_files
         )
@@ -243,7 +245,7 @@ class SplitHost:
         """Return the source of a split that is not allocated, from the files that this worker has now."""
         snapshot, listing = self._assignment.snapshots[item.age], self.listing
         find_files = listing.locate_root_files if listing.snapshots[snapshot].files is None else listing.find_files
-        return SplitSource(item.split, find_files(snapshot, item.split), snapshot, item.age, item.is_backup)
+        return SplitSource(item.split, find_files(snapshot, item.split), snapshot, item.age, item.is_speculative)
 
     def _create_step(self) -> WorkerStep:
         def get_executor() -> Executor:

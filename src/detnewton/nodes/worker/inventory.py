@@ -7,9 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from detnewton.data.errors import DataUnavailableError, EmptyShardError, translate_read_errors
-from detnewton.data.feature_names import find_feature_names, select_schema_files
-from detnewton.data.listing import (
+from detnewton.datasets.listing import (
     EVERY_SITE,
     DataLocation,
     compute_change_digest,
@@ -19,14 +17,16 @@ from detnewton.data.listing import (
     locate_file,
     measure_row_group,
 )
-from detnewton.data.loading import read_feature_names
-from detnewton.data.snapshots import DataFile
+from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
+from detnewton.loading.feature_names import find_feature_names, select_schema_files
+from detnewton.loading.split_reader import read_feature_names
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.retrain.messages import Assignment, WorkerIdentity
-from detnewton.scheduler.messages import Holding
+from detnewton.readers.errors import DataUnavailableError, EmptyShardError, translate_read_errors
+from detnewton.training.retrain.messages import Assignment, WorkerIdentity
+from detnewton.training.scheduler.messages import FileInventory
 
 _LISTING_THREAD_COUNT = 8
 _SCHEMA_PATH_COUNT = 3
@@ -34,7 +34,7 @@ _SCHEMA_PATH_COUNT = 3
 
 @dataclass(frozen=True)
 class SnapshotListing:
-    holding: Holding = field(default_factory=Holding)
+    file_inventory: FileInventory = field(default_factory=FileInventory)
     files: dict[str, DataFile] | None = None
     """By relative path. None if the worker relies on the leader's listing."""
     error: DetnewtonError | None = None
@@ -55,18 +55,24 @@ class Listing:
 
     @property
     def is_complete(self) -> bool:
-        holdings = (item.holding for item in self.snapshots.values())
-        return all(holding.files is None or holding.is_marked for holding in holdings) and not self.find_error()
+        file_inventories = (item.file_inventory for item in self.snapshots.values())
+        return (
+            all(file_inventory.files is None or file_inventory.is_marked for file_inventory in file_inventories)
+            and not self.find_error()
+        )
 
     def find_error(self) -> DetnewtonError | None:
         """A snapshot that is absent from this disk is no error if another one is present."""
-        has_files = any(item.holding.files != [] for item in self.snapshots.values())
+        has_files = any(item.file_inventory.files != [] for item in self.snapshots.values())
         errors = (item.error for item in self.snapshots.values() if isinstance(item.error, InputError) or not has_files)
         return next(filter(None, errors), self.schema_error)
 
     def locate_root_files(self, snapshot: str, split: Split) -> tuple[DataFile, ...]:
         """Return the versions that the leader has listed. Reading any other version fails."""
-        if not (holding := self.snapshots[snapshot].holding).is_root_path and holding.files is not None:
+        if (
+            not (file_inventory := self.snapshots[snapshot].file_inventory).is_root_path
+            and file_inventory.files is not None
+        ):
             raise DataUnavailableError(f"file {split.file.path} is not listed in the root")
         return tuple(locate_file(self.location, snapshot, entry) for entry in split.files)
 
@@ -101,7 +107,7 @@ class Storage:
             name = assignment.snapshots[age]
             if assignment.has_declared_files and (self.is_private or self.identity.shard):
                 error = InputError("a table or a request's files need workers without --shard and --data-directory")
-                return SnapshotListing(Holding([], False, "none"), {}, error)
+                return SnapshotListing(FileInventory([], False, "none"), {}, error)
             if assignment.has_declared_files:
                 return SnapshotListing()
             digests = assignment.change_digests[age] if assignment.change_digests else {}
@@ -111,10 +117,10 @@ class Storage:
             # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
             is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
             # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
-            is_emptied = item.holding.is_marked and age == 0 and not digests
+            is_emptied = item.file_inventory.is_marked and age == 0 and not digests
             if not is_outage or is_emptied:
                 return item
-            if previous.snapshots[name].holding.files:
+            if previous.snapshots[name].file_inventory.files:
                 repeated_snapshots.add(name)
             return previous.snapshots[name]
 
@@ -152,16 +158,18 @@ class Storage:
             files = list_snapshot_files(self.location, name, site=site, shard=shard)
         except DetnewtonError as error:
             is_emptied = isinstance(error, EmptyShardError) and is_marked
-            return SnapshotListing(Holding([], is_emptied, "empty" if is_emptied else "none"), {}, error)
+            return SnapshotListing(FileInventory([], is_emptied, "empty" if is_emptied else "none"), {}, error)
         if not self.is_private:  # The leader's listing has no inodes, because they may differ between mounts.
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}
-        holding = Holding(
+        file_inventory = FileInventory(
             list(files), is_marked, f"{compute_change_digest(files)[:16]}{is_marked:d}", not self.is_private
         )
         is_pooled_root = shard is None and not self.is_private and expected
         is_shared = is_pooled_root and compute_site_digests(files, compute_change_digest) == expected
-        return SnapshotListing(Holding() if is_shared else holding, {entry.path: file for entry, file in files.items()})
+        return SnapshotListing(
+            FileInventory() if is_shared else file_inventory, {entry.path: file for entry, file in files.items()}
+        )
 
 
 def _iterate_schema_paths(files: dict[str, DataFile], names: list[str], settings: DataSettings) -> Iterator[str]:

@@ -5,10 +5,10 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
-from detnewton.data.listing import compute_change_digest, compute_site_digests, list_snapshot_files
+from detnewton.datasets.listing import compute_change_digest, compute_site_digests, list_snapshot_files
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.worker.inventory import Storage
-from detnewton.retrain.messages import ListingReport, ListingRequest
+from detnewton.training.retrain.messages import ListingReport, ListingRequest
 
 
 class ListingResponder:

@@ -12,14 +12,14 @@ from detnewton.concurrency.resources import count_cores
 from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig, parse_byte_count
-from detnewton.data.listing import DataLocation
-from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.system_memory import find_default_memory_limit
+from detnewton.datasets.listing import DataLocation
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.runtime import run_until_signal
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
+from detnewton.readers.names import SUCCESS_MARKER
+from detnewton.readers.system_memory import find_default_memory_limit
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
 

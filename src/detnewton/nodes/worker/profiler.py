@@ -9,29 +9,29 @@ from functools import partial
 
 import numpy as np
 
-from detnewton.data.columns import select_categorical
-from detnewton.data.encoding_advice import explain_error
-from detnewton.data.listing import measure_split
-from detnewton.data.loading import PARSER_SHARE, check_batch_bytes, choose_span_bytes, estimate_profile_bytes
-from detnewton.data.pipeline import (
+from detnewton.cache.pipeline import (
     ScanAbortedError,
     SplitPipeline,
     SplitSource,
     has_parser_memory,
     needs_full_probe,
 )
-from detnewton.data.probes import MAX_STALLED_READ_COUNT, MAX_STALLED_READER_COUNT, probe_first_reads, probe_split
-from detnewton.data.profiling import profile_split
-from detnewton.data.snapshots import DataFile
+from detnewton.datasets.listing import measure_split
+from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
+from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.probes import MAX_STALLED_READ_COUNT, MAX_STALLED_READER_COUNT, probe_first_reads, probe_split
+from detnewton.loading.profiling import profile_split
+from detnewton.loading.split_reader import PARSER_SHARE, check_batch_bytes, choose_span_bytes, estimate_profile_bytes
 from detnewton.nodes.worker.engine import PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_failure
 from detnewton.objective.profile import SplitProfile, merge_profiles, truncate_profile
 from detnewton.optimizer.task import Contribution
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.readers.columns import select_categorical
+from detnewton.training.scheduler.messages import SplitFailure
 
 MAX_PROFILE_BYTES = 16 << 20
 """Of one split. A part takes no further profile once it has this size, which keeps it below the message limit."""

@@ -7,8 +7,8 @@ from contextlib import suppress
 
 import numpy as np
 
-from detnewton.data.pipeline import Scan, ScanAbortedError, SplitPipeline
-from detnewton.data.scans import MemoryPolicy
+from detnewton.cache.pipeline import Scan, ScanAbortedError, SplitPipeline
+from detnewton.cache.scans import MemoryPolicy
 from detnewton.numerics.parallel import map_in_threads
 
 logger = logging.getLogger(__name__)

@@ -6,9 +6,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
+from detnewton.cache.pipeline import SplitPipeline
 from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
-from detnewton.data.fingerprint_cache import FingerprintCache
-from detnewton.data.pipeline import SplitPipeline
+from detnewton.datasets.fingerprint_cache import FingerprintCache
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.nodes.worker.inventory import Storage
@@ -18,8 +18,8 @@ from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.session import Session
 from detnewton.nodes.worker.slot import SharedResources, WorkerSlot
 from detnewton.numerics.split_rows import warm_up_kernels
-from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest
-from detnewton.scheduler.messages import Allocation
+from detnewton.training.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest
+from detnewton.training.scheduler.messages import Allocation
 
 logger = logging.getLogger(__name__)
 

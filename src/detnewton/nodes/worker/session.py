@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import Split
 from detnewton.nodes.worker.engine import AllocatedSplit, Engine, PartResult, SplitProgress
-from detnewton.retrain.messages import (
+from detnewton.training.retrain.messages import (
     Acknowledgement,
     Assignment,
     Part,
@@ -19,10 +19,10 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import (
+from detnewton.training.scheduler.messages import (
     Allocation,
+    FileInventory,
     FingerprintReport,
-    Holding,
     Inventory,
     SnapshotFingerprints,
     SplitFailure,
@@ -58,10 +58,10 @@ class SessionMemory:
     """Of splits that it has preloaded and that no allocation has named. The next session forgets them."""
     content_hashes: dict[int, str] = field(default_factory=dict)
     """By key: of the summaries that the leader has accepted."""
-    holding_digests: dict[str, str] = field(default_factory=dict)
+    file_inventory_digests: dict[str, str] = field(default_factory=dict)
     """By snapshot: those of the last inventory."""
     fingerprint_digests: dict[str, str] = field(default_factory=dict)
-    """By snapshot: those that were sent since its holding was last sent in full."""
+    """By snapshot: those that were sent since its file inventory was last sent in full."""
 
 
 @dataclass
@@ -86,7 +86,7 @@ class Session:
     ) -> None:
         """The second argument of `send_message` asks for another path."""
         if memory.epoch != assignment.epoch:
-            memory.epoch, memory.content_hashes, memory.holding_digests = assignment.epoch, {}, {}
+            memory.epoch, memory.content_hashes, memory.file_inventory_digests = assignment.epoch, {}, {}
         while memory.unconfirmed_keys:
             memory.splits.pop(memory.unconfirmed_keys.pop(), None)
         self.assignment = assignment
@@ -125,7 +125,7 @@ class Session:
         return self._allocation is not None
 
     def set_inventory(self, inventory: Inventory) -> None:
-        """`inventory` has every holding in full."""
+        """`inventory` has every file inventory in full."""
         if self._inventory is None or replace(inventory, capacity=self._inventory.capacity) != self._inventory:
             self._inventory = inventory
             self._send_inventory()
@@ -137,7 +137,7 @@ class Session:
 
     def handle_new_path(self, now: float) -> None:
         """The old path may have lost messages."""
-        self._memory.holding_digests = {}
+        self._memory.file_inventory_digests = {}
         self._send_inventory()
         for part in self._sent.values():
             if part.repeat_time < math.inf:
@@ -180,7 +180,7 @@ class Session:
     def handle_rejection(self, rejection: Rejection) -> None:
         part, reason = self._find_part(rejection), rejection.reason
         if reason is RejectionReason.NOT_ANNOUNCED:
-            self._memory.content_hashes, self._memory.holding_digests = {}, {}
+            self._memory.content_hashes, self._memory.file_inventory_digests = {}, {}
             self._send_inventory()
         if reason is RejectionReason.UNVERIFIED_COPIES:
             self.copied_snapshots.add(rejection.detail)
@@ -197,8 +197,8 @@ class Session:
         """Without a result, the part's splits are evaluated anew."""
         if (attempts := self._running.pop(number, None)) is None:
             return
-        is_backup = number != self._primary_number
-        self._primary_number = self._primary_number if is_backup else None
+        is_speculative = number != self._primary_number
+        self._primary_number = self._primary_number if is_speculative else None
         progress, hashes = self._engine.get_progress(), self._memory.content_hashes
         if result is None or not (splits := set(result.splits)) or not progress.keys() >= splits:
             return
@@ -208,8 +208,8 @@ class Session:
         summaries = {} if self._request and self._request.is_pilot else summaries  # The leader would ignore them.
         part = Part(
             splits=result.splits,
-            is_backup=is_backup,
-            is_kept=is_backup and progress[result.splits[0]].is_resident,
+            is_speculative=is_speculative,
+            is_kept=is_speculative and progress[result.splits[0]].is_resident,
             summaries={i: item for i, item in summaries.items() if item.content_hash != hashes.get(self._keys[i])},
             profiles=dict(result.profiles),
             read_byte_count=self._engine.get_usage()[0] - self._first_read_byte_count,
@@ -266,18 +266,18 @@ class Session:
     def _send_inventory(self) -> None:
         if (inventory := self._inventory) is None:
             return
-        pairs = zip(self.assignment.snapshots, inventory.holdings, strict=True)
-        holdings, known = (
-            {name: item for name, item in pairs if isinstance(item, Holding)},
-            self._memory.holding_digests,
+        pairs = zip(self.assignment.snapshots, inventory.file_inventories, strict=True)
+        file_inventories, known = (
+            {name: item for name, item in pairs if isinstance(item, FileInventory)},
+            self._memory.file_inventory_digests,
         )
-        self._memory.holding_digests = {name: item.digest for name, item in holdings.items()}
-        items = [item.digest if known.get(name) == item.digest else item for name, item in holdings.items()]
+        self._memory.file_inventory_digests = {name: item.digest for name, item in file_inventories.items()}
+        items = [item.digest if known.get(name) == item.digest else item for name, item in file_inventories.items()]
         keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
-        self._send_message(replace(inventory, holdings=items, cached_keys=keys), False)
+        self._send_message(replace(inventory, file_inventories=items, cached_keys=keys), False)
         digests = self._memory.fingerprint_digests.items()
         self._memory.fingerprint_digests = {
-            name: value for name, value in digests if name in known and name in holdings
+            name: value for name, value in digests if name in known and name in file_inventories
         }
         self._send_fingerprints()
 
@@ -300,7 +300,7 @@ class Session:
         return {
             attempt: replace(task, role=TaskRole.PRIMARY) if task.role.is_primary else task
             for attempt, task in tasks.items()
-            if task.role != TaskRole.BACKUP
+            if task.role != TaskRole.SPECULATIVE
         }
 
     def _collect_failures(self, tasks: dict[Attempt, Task]) -> None:
@@ -351,7 +351,7 @@ class Session:
         needed = {attempt: task for attempt, task in tasks.items() if attempt not in unneeded}
         splits = {
             task.index: AllocatedSplit(
-                self._memory.splits[task.key][1], task.age, task.role is TaskRole.BACKUP, task.fingerprint_digest
+                self._memory.splits[task.key][1], task.age, task.role is TaskRole.SPECULATIVE, task.fingerprint_digest
             )
             for task in needed.values()
         }
@@ -363,14 +363,14 @@ class Session:
         if primaries := [attempt for attempt in pending if tasks[attempt].role.is_primary]:
             unstalled = [attempt for attempt in primaries if attempt not in self._stalled]
             if self._primary_number is None:
-                has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
+                has_answered = any(not part.submission.parts[0].is_speculative for part in self._sent.values())
                 has_answered |= any(task.role is TaskRole.ANSWERED for task in tasks.values())
                 self._primary_number = self._start_part(request, unstalled or primaries, has_answered or not needs_step)
                 self._primary_share = -1.0
             elif unstalled and self._engine.extend_part(self._primary_number, [index for index, _ in unstalled]):
                 self._running[self._primary_number].update(unstalled)
         for attempt in pending:
-            if tasks[attempt].role is TaskRole.BACKUP:
+            if tasks[attempt].role is TaskRole.SPECULATIVE:
                 self._start_part(request, [attempt], is_supplement=True)
 
     def _list_waiting_preloads(
@@ -407,7 +407,9 @@ class Session:
             share = (
                 progress.get(task.index, SplitProgress()).completed_share if attempt in running else attempt in finished
             )
-            byte_counts[task.role is TaskRole.BACKUP] += share * max(self._memory.splits[task.key][1].byte_count, 1.0)
+            byte_counts[task.role is TaskRole.SPECULATIVE] += share * max(
+                self._memory.splits[task.key][1].byte_count, 1.0
+            )
         read_byte_count, capacity = self._engine.get_usage()
         recalled = {attempt for attempt, task in tasks.items() if task.role is TaskRole.RECALLED}
         loading = {attempt: task for attempt, task in tasks.items() if request.task and attempt not in finished}
@@ -418,7 +420,7 @@ class Session:
             has_inventory=self._inventory is not None,
             allocation_number=self._allocation.number if self._allocation else 0,
             completed_byte_count=byte_counts[False],
-            backup_byte_count=byte_counts[True],
+            speculative_byte_count=byte_counts[True],
             elapsed_seconds=now - self._request_time,
             read_byte_count=read_byte_count - self._first_read_byte_count,
             capacity=capacity,

@@ -10,9 +10,9 @@ from functools import partial
 from operator import attrgetter
 from typing import NamedTuple
 
+from detnewton.cache.pipeline import SplitPipeline
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
-from detnewton.data.fingerprint_cache import FingerprintCache
-from detnewton.data.pipeline import SplitPipeline
+from detnewton.datasets.fingerprint_cache import FingerprintCache
 from detnewton.errors import InputError
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.frames import Preload
@@ -23,14 +23,14 @@ from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.nodes.worker.processors import Processors
 from detnewton.nodes.worker.session import Session, SessionMemory
-from detnewton.retrain.messages import (
+from detnewton.training.retrain.messages import (
     Assignment,
     Rejection,
     RejectionReason,
     RoundRequest,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Inventory
+from detnewton.training.scheduler.messages import Inventory
 
 logger = logging.getLogger(__name__)
 
@@ -207,7 +207,7 @@ class WorkerSlot:
                 retrain_id=session.assignment.retrain_id,
                 assignment_number=session.assignment.number,
                 worker=self._storage.identity.name,
-                holdings=[item.holding for item in listing.snapshots.values()],
+                file_inventories=[item.file_inventory for item in listing.snapshots.values()],
                 repeated_snapshots=listing.repeated_snapshots,
                 listing_request=listing_request,
                 cached_keys=cached_keys,

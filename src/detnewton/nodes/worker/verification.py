@@ -2,13 +2,10 @@
 
 from collections.abc import Callable
 
-from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
-from detnewton.data.fingerprint import read_missing_pages
-from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
-from detnewton.data.listing import DataLocation, compute_change_digest, list_snapshot_files
-from detnewton.data.loading import SplitSource
-from detnewton.data.page_hashes import PageHashes
-from detnewton.data.snapshots import DataFile
+from detnewton.datasets.fingerprint import read_missing_pages
+from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
+from detnewton.datasets.listing import DataLocation, compute_change_digest, list_snapshot_files
+from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.block_lists import HashBlock, find_hash_pages, parse_blocks
 from detnewton.formats.fingerprints import (
@@ -19,8 +16,11 @@ from detnewton.formats.fingerprints import (
     has_same_samples,
     is_sequential,
 )
+from detnewton.loading.split_reader import SplitSource
 from detnewton.nodes.worker.failures import InvalidShardError
 from detnewton.nodes.worker.fingerprints import build_shard_request
+from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.readers.stores.page_hashes import PageHashes
 
 _MISMATCH_MESSAGE = "has changed: it differs from the manifest's fingerprint"
 
@@ -101,7 +101,9 @@ class SplitVerification:
         if mismatches:
             self._cache.add_mismatches(mismatches.values())
             if self._copy_digest:
-                raise DataUnavailableError(f"file {min(mismatches)} has changed: this copy differs from its authority")
+                raise DataUnavailableError(
+                    f"file {min(mismatches)} has changed: this copy differs from its expected fingerprint"
+                )
             raise InputError(f"file {min(mismatches)} {_MISMATCH_MESSAGE}")
 
     def _describe_files(self) -> str:

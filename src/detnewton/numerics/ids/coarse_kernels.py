@@ -1,4 +1,4 @@
-"""Numba loops that sum and factorize the coarse Hessian. `numerics/kernels.py` states the conventions.
+"""Numba loops that sum and factorize the coarse Hessian. `numerics/jit/kernels.py` states the conventions.
 
 A layer is one node's or regression's entries in a block of rows. Row `i` has those from `bounds[i]` to `bounds[i + 1]`
 of the arrays `columns` and `entries`, which all layers share.
@@ -8,8 +8,8 @@ import numpy as np
 
 from detnewton.numerics.ids.node_kernels import decode_link, decode_record
 from detnewton.numerics.ids.row_kernels import get_value, prefetch_item
-from detnewton.numerics.intrinsics import compute_square_root
-from detnewton.numerics.kernels import compile_reproducible_kernel
+from detnewton.numerics.jit.intrinsics import compute_square_root
+from detnewton.numerics.jit.kernels import compile_reproducible_kernel
 
 
 @compile_reproducible_kernel

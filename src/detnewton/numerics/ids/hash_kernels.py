@@ -1,11 +1,11 @@
-"""Numba loops around the functions of `ids/keys.py`. `numerics/kernels.py` states the conventions."""
+"""Numba loops around the functions of `model/ids/keys.py`. `numerics/jit/kernels.py` states the conventions."""
 
 from typing import Any
 
 import numpy as np
 from numba.extending import register_jitable
 
-from detnewton.ids.keys import (
+from detnewton.model.ids.keys import (
     BYTE_CLASSES,
     MAX_DIGIT_COUNT,
     absorb_word,
@@ -14,8 +14,8 @@ from detnewton.ids.keys import (
     compute_text_key,
     mix_bits,
 )
-from detnewton.numerics.kernels import compile_kernel
-from detnewton.numerics.parquet.memory_access import load_value
+from detnewton.numerics.jit.kernels import compile_kernel
+from detnewton.numerics.jit.memory_access import load_value
 
 for _function in mix_bits, absorb_word, classify_text, compute_integer_key, compute_text_key:
     register_jitable(forceinline=True, error_model="numpy")(_function)

@@ -1,10 +1,10 @@
-"""The compiled equivalents of `hash_texts` and `hash_integers` of `ids/keys.py`."""
+"""The compiled equivalents of `hash_texts` and `hash_integers` of `model/ids/keys.py`."""
 
 from typing import Any
 
 import numpy as np
 
-from detnewton.ids.cells import KeyHasher
+from detnewton.model.ids.cells import KeyHasher
 from detnewton.numerics.native import call_kernel
 
 

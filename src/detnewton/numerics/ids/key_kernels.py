@@ -1,12 +1,12 @@
-"""Numba loops over 64-bit keys. `numerics/kernels.py` states the conventions.
+"""Numba loops over 64-bit keys. `numerics/jit/kernels.py` states the conventions.
 
 A hash table has a power of two of buckets and uses linear probing. A bucket holds a slot, or 0 if it is empty.
 """
 
 import numpy as np
 
-from detnewton.numerics.intrinsics import prefetch_line
-from detnewton.numerics.kernels import compile_kernel
+from detnewton.numerics.jit.intrinsics import prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel
 from detnewton.numerics.layout import ROW_KEY_MULTIPLIER
 
 _PREFETCH_DISTANCE = 16

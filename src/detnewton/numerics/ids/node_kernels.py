@@ -9,7 +9,7 @@ from detnewton.numerics.ids.signatures import (
     RATIO_BITS,
     SHARE_BITS,
 )
-from detnewton.numerics.kernels import compile_reproducible_kernel
+from detnewton.numerics.jit.kernels import compile_reproducible_kernel
 
 
 @compile_reproducible_kernel

@@ -1,4 +1,4 @@
-"""Numba loops over the rows of an `IdBlock`. `numerics/kernels.py` states the conventions."""
+"""Numba loops over the rows of an `IdBlock`. `numerics/jit/kernels.py` states the conventions."""
 
 from typing import Any
 
@@ -6,8 +6,8 @@ import numba
 import numpy as np
 
 from detnewton.numerics.ids.vector_kernels import add_vote
-from detnewton.numerics.intrinsics import cast_address, prefetch_line
-from detnewton.numerics.kernels import compile_kernel, evaluate_row
+from detnewton.numerics.jit.intrinsics import cast_address, prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel, evaluate_row
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, MAX_MARGIN
 
 _PREFETCH_DISTANCE = 96

@@ -1,8 +1,8 @@
-"""The compiled functions that a model scores ids with. See journal/id-speed.md."""
+"""The compiled functions that a model scores ids with. See journal/decisions/id-speed.md."""
 
 from functools import cache, partial
 
-from detnewton.ids.margins import ScoringFunctions
+from detnewton.model.ids.margins import ScoringFunctions
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
 from detnewton.numerics.native import call_kernel, load_cached_kernels
 

@@ -1,9 +1,9 @@
-"""The compiled search of `ids/table.py`. `numerics/kernels.py` states the conventions."""
+"""The compiled search of `model/ids/table.py`. `numerics/jit/kernels.py` states the conventions."""
 
 import numpy as np
 
-from detnewton.numerics.intrinsics import prefetch_line
-from detnewton.numerics.kernels import compile_kernel
+from detnewton.numerics.jit.intrinsics import prefetch_line
+from detnewton.numerics.jit.kernels import compile_kernel
 
 _BLOCK_KEY_COUNT = 256
 """Each of three passes over a block prefetches what the next one reads."""

@@ -11,7 +11,7 @@ INTERLEAVED_SUM_COUNT = 4
 """The partial sums of a coarse column. With one, consecutive ids would wait for each other's stores."""
 
 ID_KERNELS = {
-    "row_kernels": {
+    "numerics.ids.row_kernels": {
         "evaluate_rows": "f3 f3 B1 d1 d1 d1 d1 f1 d1",
         "add_squared_norms": "f3 l1 d1 d1 d1",
         "select_rows": "d1 d0 d1 d1 l1 l1",
@@ -23,7 +23,7 @@ ID_KERNELS = {
         "gather_slots": "f1 i1 d1",
         "scatter_slots": "d1 d0 i1 d1",
     },
-    "coarse_kernels": {
+    "numerics.ids.coarse_kernels": {
         "transform_rows": "I1 l1 f1 i1 I1 I1 I1 I1 I1 f1 H1 f1",
         "regress_rows": "I1 l1 f1 i1 f1 f1",
         "accumulate_coarse_hessian": "I2 H1 f1 l0 d1 d2 I2 d2 d1",
@@ -32,14 +32,14 @@ ID_KERNELS = {
         "eliminate_rows": "d2 l0 l0 l0 l0",
         "solve_factored": "d1 d1",
     },
-    "node_kernels": {
+    "numerics.ids.node_kernels": {
         "eliminate_curvatures": "I1 d1 d1 d0 d1 d1",
         "restrict_node": "d1 I1 I1 d1 I1 d1 d1 d2",
         "pull_links": "I1 d1 d1",
         "prolong_node": "d1 I1 f1 d1 d1 d1",
         "sum_overlaps": "I1 f1 d2",
     },
-    "vector_kernels": {
+    "numerics.ids.vector_kernels": {
         "dot_differences": "l1 d1 d2",
         "add_differences": "l1 d1 d1",
         "move_point": "f1 d1 d0 d0 f1",
@@ -47,10 +47,10 @@ ID_KERNELS = {
         "add_sparse": "L1 f1 d1",
         "merge_votes": "l1 i1 d1 i1 d1",
     },
-    "hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
-    "page_kernels": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
-    "search_kernels": {"search_keys": "I1 l1 L1 L1 f1 L2 f2"},
-    "key_kernels": {
+    "numerics.ids.hash_kernels": {"hash_texts": "B1 l1 l1 L1 ?1", "hash_integers": "L1 l0 L1"},
+    "readers.parquet.kernels.id_pages": {"decode_id_chunks": "l2 B1 L2 L1 I1 l1", "expand_slots": "L1 I1 L1 I1 L1"},
+    "numerics.ids.search_kernels": {"search_keys": "I1 l1 L1 L1 f1 L2 f2"},
+    "numerics.ids.key_kernels": {
         "insert_keys": "L1 I1 L1 l1 I1",
         "find_keys": "L1 I1 L1 I1",
         "rehash_keys": "L1 I1",

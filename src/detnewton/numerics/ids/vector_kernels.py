@@ -1,4 +1,4 @@
-"""Numba loops over vectors with one entry for each id. `numerics/kernels.py` states the conventions."""
+"""Numba loops over vectors with one entry for each id. `numerics/jit/kernels.py` states the conventions."""
 
 from typing import Any
 
@@ -7,8 +7,8 @@ import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from detnewton.numerics.ids.signatures import LANE_COUNT
-from detnewton.numerics.intrinsics import cast_address
-from detnewton.numerics.kernels import compile_reproducible_kernel
+from detnewton.numerics.jit.intrinsics import cast_address
+from detnewton.numerics.jit.kernels import compile_reproducible_kernel
 
 _BLOCK_LENGTH = 64 * LANE_COUNT
 """A block of each operand stays in the L2 cache."""

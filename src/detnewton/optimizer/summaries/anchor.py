@@ -7,7 +7,7 @@ import numpy as np
 from detnewton.formats.codec import decode_value
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.whitening import Whitening
-from detnewton.optimizer.precision import is_ill_conditioned
+from detnewton.optimizer.accuracy.precision import is_ill_conditioned
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.task import Frame
 

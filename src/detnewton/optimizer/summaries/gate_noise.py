@@ -1,4 +1,7 @@
-"""Whether the fit samples give the release gate enough rows of each class. See journal/gate-on-summaries.md."""
+"""Whether the fit samples give the release gate enough rows of each class.
+
+See journal/decisions/gate-on-summaries.md.
+"""
 
 import threading
 

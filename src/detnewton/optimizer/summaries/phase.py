@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RoundKind
-from detnewton.optimizer.convergence import GAP_TOLERANCE
+from detnewton.optimizer.accuracy.convergence import GAP_TOLERANCE
 from detnewton.optimizer.state import OptimizerState, Plan
 from detnewton.optimizer.task import RowSource
 

@@ -11,7 +11,7 @@ from detnewton.numerics.hessian import compute_curvatures
 from detnewton.numerics.metrics import split_by_class
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.numerics.whitening import MAX_LEVERAGE
-from detnewton.optimizer.snapshot_sums import sample_columns
+from detnewton.optimizer.statistics.snapshot_sums import sample_columns
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.optimizer.summaries.sample import SampleSlice, expand_held_out_weights, sum_uncertain_hessian
 from detnewton.optimizer.task import ClassField

@@ -12,7 +12,7 @@ from detnewton.numerics.row_block import RowBlock, allocate_aligned, pad_labels,
 from detnewton.numerics.split_rows import RowSlice, SegmentColumn, SliceSums
 from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.whitening import PRODUCT_ROUNDING
-from detnewton.optimizer.segment_sums import sum_named_segments
+from detnewton.optimizer.statistics.segment_sums import sum_named_segments
 from detnewton.optimizer.summaries.anchor import Anchor
 
 _MIN_TILE_COUNT = 16

@@ -1,6 +1,7 @@
 """Keeps etcd's leadership off the leading replica, so that the loss of one machine needs only one election.
 
-etcd's election takes seconds between distant sites, and no read succeeds meanwhile. See journal/leader-election.md.
+etcd's election takes seconds between distant sites, and no read succeeds meanwhile. See
+journal/decisions/leader-election.md.
 """
 
 import asyncio

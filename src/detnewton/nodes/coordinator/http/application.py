@@ -8,16 +8,16 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
-from detnewton.api_routes import ROUTES, Access, Route
+from detnewton.api.openapi import build_openapi_document
+from detnewton.api.routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http import coefficients, models, monitoring, replicas, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
+from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.dashboard.routes import get_dashboard_routes
-from detnewton.openapi import build_openapi_document
 from detnewton.security.credentials import ReplicaCredentials
 from detnewton.security.http import get_bearer_token
 from detnewton.security.tokens import Role

@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import hdrs, web
 
 from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, RetrainRequest
-from detnewton.api_routes import Route
+from detnewton.api.routes import Route
 from detnewton.control.errors import ApiError
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL

@@ -10,9 +10,9 @@ from aiohttp import hdrs, web
 
 from detnewton.api import ErrorCode, PruneReport
 from detnewton.control.errors import ApiError
-from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.leadership import operations
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 
 _HEADERS = {hdrs.CONTENT_TYPE: "application/octet-stream", hdrs.CACHE_CONTROL: "max-age=31536000, immutable"}
 _MIN_CHUNK_BYTES, _MAX_CHUNK_BYTES = 16 << 10, 256 << 10
@@ -23,7 +23,7 @@ _PASS_BYTES = 128 << 20
 class FileSender:
     """Writes one chunk of one download in each iteration of the event loop, so that downloads delay nothing else.
 
-    `sendfile` works neither with TLS nor on uvloop. See journal/id-storage.md.
+    `sendfile` works neither with TLS nor on uvloop. See journal/decisions/id-storage.md.
     """
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ from detnewton.api import EPOCH_HEADER, ErrorCode
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
 from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
+from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.security.http import describe_request_error
 from detnewton.storage.consensus.election import LeaderRecord
 

@@ -1,7 +1,7 @@
 """Accepts connections at the rate at which the event loop completes them.
 
 When a replica stops, thousands of readers connect to the others at once. Their TLS handshakes, accepted together,
-would block the loop for seconds and all time out. See journal/many-readers.md.
+would block the loop for seconds and all time out. See journal/decisions/many-readers.md.
 """
 
 import asyncio

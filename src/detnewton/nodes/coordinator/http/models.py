@@ -17,17 +17,17 @@ from detnewton.api import (
     ModelDeleted,
     VersionList,
 )
-from detnewton.api_routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
+from detnewton.api.routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.versions import describe_version
-from detnewton.storage.archive.entry import Channel, Entry
-from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
+from detnewton.nodes.coordinator.leadership import operations
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.nodes.coordinator.reporting.versions import describe_version
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.entry import Channel, Entry
+from detnewton.storage.log.version_log import VersionLog
 
 
 def create_model_response(entry: Entry) -> web.Response:

@@ -14,8 +14,9 @@ from detnewton.control.state import ClusterState
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.status import (
+from detnewton.nodes.coordinator.reporting.status import (
     ClusterView,
     StoredView,
     compute_max_age_seconds,
@@ -24,7 +25,6 @@ from detnewton.nodes.coordinator.status import (
     read_cluster_view,
     read_models,
 )
-from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
 
 

@@ -6,8 +6,8 @@ from detnewton.api import ReplicaSetRequest, ReplicaSetStatus
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.security.tls import validate_token_destination
 from detnewton.storage.consensus.recovery.reconfiguration import ChangeDelayedError, Reconfiguration
 

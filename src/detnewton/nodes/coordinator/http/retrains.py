@@ -16,7 +16,7 @@ from detnewton.api import (
     RetrainList,
     RetrainRequest,
 )
-from detnewton.api_routes import RetrainQuery
+from detnewton.api.routes import RetrainQuery
 from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
 from detnewton.control.commands import PreloadSnapshot, SetSchedule, SetSchedulePause, SubmitRetrain
 from detnewton.control.documents import encode_document
@@ -24,24 +24,24 @@ from detnewton.control.errors import ApiError
 from detnewton.control.order import find_last_occurrence, resolve_snapshot
 from detnewton.control.schedule import list_schedules
 from detnewton.control.state import TrainingRequest
-from detnewton.data.errors import DataUnavailableError
-from detnewton.data.names import SUCCESS_MARKER, validate_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
-from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
-from detnewton.nodes.coordinator.listing import LISTING_TIMEOUT_SECONDS
-from detnewton.nodes.coordinator.retrain_lookup import read_converged_entry
-from detnewton.nodes.coordinator.snapshot_range import list_snapshot_range
-from detnewton.nodes.coordinator.snapshots import create_location
-from detnewton.nodes.coordinator.status import (
+from detnewton.nodes.coordinator.inputs.listing import LISTING_TIMEOUT_SECONDS
+from detnewton.nodes.coordinator.inputs.snapshot_range import list_snapshot_range
+from detnewton.nodes.coordinator.inputs.snapshots import create_location
+from detnewton.nodes.coordinator.leadership import operations
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.nodes.coordinator.reporting.retrain_lookup import read_converged_entry
+from detnewton.nodes.coordinator.reporting.status import (
     describe_retrain,
     describe_schedule,
     read_recent_retrains,
     read_retrain_status,
 )
-from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import SUCCESS_MARKER, validate_name
 
 PROGRESS_POLL_SECONDS = 0.5
 """A long poll wakes at once for a stored change. The leader's live reason is checked at this interval."""

@@ -54,7 +54,7 @@ class Report(msgspec.Struct, frozen=True):
     is_forced: bool = False
     etcd_version: int | None = None
     """The minor version of the replica's etcd executable, once it is known."""
-    founders: dict[str, str] = {}
+    initial_members: dict[str, str] = msgspec.field(default_factory=dict, name="founders")
     """The incarnations, by name, that form the new cluster which this member has started."""
     etcd_release: EtcdRelease | None = None
     quorum_round_trip_seconds: float | None = None
@@ -91,7 +91,7 @@ class AdmissionRequest(msgspec.Struct, frozen=True):
 
 
 class LearnerAdmission(msgspec.Struct, frozen=True):
-    sponsor: str
+    voting_peer: str = msgspec.field(name="sponsor")
     member_id: int
     peer_urls: dict[str, str]
     """Of all members, the new learner included, by name."""

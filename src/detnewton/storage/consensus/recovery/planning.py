@@ -44,7 +44,7 @@ from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 class Bootstrap:
     """Start a member of a new cluster."""
 
-    founders: dict[str, str]
+    initial_members: dict[str, str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,9 +61,9 @@ class Resume:
 
 @dataclass(frozen=True, slots=True)
 class Rejoin:
-    """Replace the member by a learner, through one of the replicas `sponsors`."""
+    """Replace the member by a learner, through one of the replicas `voting_peers`."""
 
-    sponsors: list[str]
+    voting_peers: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,10 +94,10 @@ def plan_start(
         return Wait(conflict)
     if bootstrap_plan := _get_bootstrap_plan(name, names, reports):
         return bootstrap_plan
-    if sponsors := [other for other in names if other in reports and reports[other].has_quorum]:
+    if voting_peers := [other for other in names if other in reports and reports[other].has_quorum]:
         # This disk may still be needed, until the starting members have verified theirs.
         starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
-        return Wait(f"waiting for {_format_names(starting)} to finish starting") if starting else Rejoin(sponsors)
+        return Wait(f"waiting for {_format_names(starting)} to finish starting") if starting else Rejoin(voting_peers)
     if incompatible_names:
         # Their members may be running, so this also precedes a forced recovery.
         return Wait("; ".join(map(describe_incompatibility, sorted(incompatible_names))))
@@ -139,15 +139,15 @@ def _get_bootstrap_plan(name: str, names: Sequence[str], reports: Mapping[str, R
     index = names.index(name)
     if index > 0:
         predecessor = reports.get(names[index - 1])
-        if predecessor and predecessor.founders.get(name) == reports[name].incarnation:
-            return Bootstrap(predecessor.founders)
+        if predecessor and predecessor.initial_members.get(name) == reports[name].incarnation:
+            return Bootstrap(predecessor.initial_members)
         return None
-    founders = {
+    initial_members = {
         other: report.incarnation
         for other, report in reports.items()
         if report.phase is Phase.WAITING and report.disk and report.disk.is_blank
     }
-    return Bootstrap(founders) if len(founders) == len(names) else None
+    return Bootstrap(initial_members) if len(initial_members) == len(names) else None
 
 
 def _plan_restart(

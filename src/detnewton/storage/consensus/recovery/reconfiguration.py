@@ -1,4 +1,4 @@
-"""Adds or removes one replica at a time. See journal/replica-set-changes.md.
+"""Adds or removes one replica at a time. See journal/decisions/replica-set-changes.md.
 
 Every majority of a set contains a majority of the next larger or smaller odd set, or is one. A change is committed only
 once every replica has stored the previous one and etcd's voters match it, so no two replicas are two changes apart.

@@ -132,9 +132,11 @@ class MemberRunner:
             return None
         if isinstance(start, LearnerAdmission):
             return InitialCluster(start.peer_urls)
-        token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
+        token = hashlib.sha256("".join(sorted(start.initial_members.values())).encode()).hexdigest()
         replicas = (*self._peers.membership.current.replicas, *self._config.replicas)
-        return InitialCluster({r.name: str(r.etcd_peer_url) for r in replicas if r.name in start.founders}, token)
+        return InitialCluster(
+            {r.name: str(r.etcd_peer_url) for r in replicas if r.name in start.initial_members}, token
+        )
 
     async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
         factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, LearnerAdmission) else 1
@@ -228,7 +230,7 @@ class MemberRunner:
         while not self._member.has_log():
             await asyncio.sleep(_POLL_INTERVAL)
         self._member.database_origin.start_tracking()
-        self._state.update_report(founders=start.founders)
+        self._state.update_report(initial_members=start.initial_members)
 
     async def _wait_until_serving(self) -> MemberStatus:
         """A member serves clients only once it has applied its own announcement, and so every earlier write."""
@@ -244,10 +246,10 @@ class MemberRunner:
 
     async def _request_promotion(self, admission: LearnerAdmission) -> None:
         request = PromotionRequest(admission.member_id)
-        sponsors = itertools.cycle([admission.sponsor, *self._peers.urls])
+        voting_peers = itertools.cycle([admission.voting_peer, *self._peers.urls])
         while (await self._wait_until_serving()).is_learner:
             with suppress(PeerError):
-                await self._peers.call_peer(next(sponsors), "promotion", request, type(None), self._timeouts.write)
+                await self._peers.call_peer(next(voting_peers), "promotion", request, type(None), self._timeouts.write)
             await asyncio.sleep(_POLL_INTERVAL)
 
     async def _wait_for_quorum(self) -> None:

@@ -39,7 +39,7 @@ class MemberState:
         self.report = replace(self.report, **changes)
 
     def begin_incarnation(self, phase: Phase) -> None:
-        self.update_report(incarnation=secrets.token_hex(16), phase=phase, disk=None, founders={})
+        self.update_report(incarnation=secrets.token_hex(16), phase=phase, disk=None, initial_members={})
         self.update_report(has_quorum=False, is_unconfirmed=False)
 
     def set_problem(self, problem: str | None) -> None:

@@ -129,10 +129,10 @@ class MemberSupervisor:
                     elif disk.defect and waited_seconds > _DEFECT_TIMEOUT_FACTOR * self._timeouts.unresponsive_member:
                         self.state.defect = None
                         raise MemberError(reason)
-                case Rejoin(sponsors):
-                    # Replicas that return together ask the same sponsor first, which admits them in turn.
-                    sponsor = random.choice(sponsors) if has_been_refused else sponsors[0]
-                    if admission := await self._request_admission(sponsor):
+                case Rejoin(voting_peers):
+                    # Replicas that return together ask the same voting peer first, which admits them in turn.
+                    voting_peer = random.choice(voting_peers) if has_been_refused else voting_peers[0]
+                    if admission := await self._request_admission(voting_peer):
                         return admission
                     has_been_refused = True
             await asyncio.sleep(min(_MINIMUM_INTERVAL + waited_seconds / 20, _MAXIMUM_INTERVAL))
@@ -207,14 +207,14 @@ class MemberSupervisor:
             name, peers.list_replica_names(), reports, peers.incompatible_names, peers.probe_removed_member()
         )
 
-    async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
+    async def _request_admission(self, voting_peer: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.
         self.state.begin_incarnation(Phase.WAITING)
         etcd_version, incarnation = (await self._member.read_release())[1], self.state.report.incarnation
         request = AdmissionRequest(self._peers.caller, self._member.peer_url, etcd_version, incarnation)
         try:
             return await self._peers.call_peer(
-                sponsor, "admission", request, LearnerAdmission, 2 * self._timeouts.write
+                voting_peer, "admission", request, LearnerAdmission, 2 * self._timeouts.write
             )
         except PeerError as error:
             self.state.set_problem(f"waiting to rejoin: {error}")

@@ -1,0 +1,102 @@
+# Bugs: requests, the queue and the schedule
+
+- [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
+- [A submission was judged against the model before a revert](admission-reads-stale-head.md)
+- [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
+- [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
+- [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
+- [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
+- [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
+- [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
+- [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
+- [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
+- [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
+- [A repetition failed for its coverage although its window was corrected](corrected-repetition-fails-for-coverage.md)
+- [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
+- [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
+- [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
+- [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
+- [A delayed cancellation ended a later waiting request](delayed-cancellation-ends-waiting-request.md)
+- [A delayed copy published a cancelled hour](delayed-copy-restarts-cancelled-pending-retrain.md)
+- [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
+- [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
+- [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
+- [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
+- [A delayed request replaced a partial model after a second revert to it](delayed-request-undoes-confirmed-revert.md)
+- [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
+- [A delayed revert undid a later request with `allow_older`](delayed-revert-undoes-later-allow-older.md)
+- [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
+- [A deleted schedule's cycle refuses a counter that skips half of it](deleted-schedule-refuses-skipping-counter.md)
+- [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
+- [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
+- [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
+- [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
+- [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
+- [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
+- [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
+- [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
+- [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
+- [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
+- [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
+- [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [A request that merges into an automatic follow-up does not renew the deadline](merged-request-keeps-old-deadline.md)
+- [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
+- [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
+- [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
+- [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
+- [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
+- [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
+- [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
+- [An overridden partial model gets no follow-up after a rejected repetition](overridden-partial-model-gets-no-follow-up.md)
+- [An override failed a delayed candidate](override-fails-delayed-candidate.md)
+- [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
+- [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
+- [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
+- [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
+- [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
+- [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
+- [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
+- [A running repetition undid an override](repeated-request-undoes-override.md)
+- [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)
+- [A repeated request undid a revert after a lost entry](repeated-request-undoes-revert-after-lost-entry.md)
+- [Another model's label changed a retrain's id](repeated-request-undoes-revert-after-new-model.md)
+- [A repetition under another id undid a revert once its record was gone](repeated-request-undoes-revert-after-restore.md)
+- [After the upgrade, a repeated request undid a revert](repeated-request-undoes-revert-after-upgrade.md)
+- [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
+- [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
+- [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
+- [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
+- [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
+- [A repeated request replaces its own complete model with a partial one](repetition-replaces-complete-shortened-window.md)
+- [A follow-up that gets a new id and loses coverage is not repeated](replaced-follow-up-ends-chain.md)
+- [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
+- [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
+- [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
+- [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
+- [A retrain that spans the upgrade can be repeated after its revert](retrain-spanning-upgrade-is-repeated.md)
+- [A revert silently ended a request for corrected files](revert-ends-corrected-request.md)
+- [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
+- [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)
+- [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
+- [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
+- [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
+- [A schedule ignored nested date directories silently](schedule-ignores-date-directories-silently.md)
+- [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
+- [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
+- [A schedule refused patterns with a month's name](schedule-refuses-month-names.md)
+- [A schedule did not take keys such as `daynr` for units of time](schedule-refuses-time-key-with-suffix.md)
+- [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
+- [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
+- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours](schedule-skips-reused-name.md)
+- [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
+- [A schedule moved to another model's series](schedule-switches-to-older-series.md)
+- [A schedule took an advertiser's id for a date](schedule-takes-identifier-for-date.md)
+- [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
+- [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
+- [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
+- [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
+- [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
+- [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
+- [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
+- [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)

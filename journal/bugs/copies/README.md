@@ -1,0 +1,37 @@
+# Bugs: copies and manifests
+
+- [Absent files of a manifest left the denominator](absent-manifest-files-leave-denominator.md)
+- [One bad sector excluded a whole worker](bad-sector-in-unused-column-excludes-worker.md)
+- [Rows counted twice after a compaction during a retrain](compaction-counts-rows-twice.md)
+- [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
+- [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
+- [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
+- [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
+- [Two equal stale copies were trained on](equal-stale-copies.md)
+- [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
+- [Files that an outdated manifest lacked were dropped](file-outside-manifest-is-dropped.md)
+- [One hour with a cross-site copy disabled a site's checks in later hours](former-copy-holder-disables-site-checks.md)
+- [A growing copy of a 1% shard restarted the retrain](growing-copy-restarts-retrain.md)
+- [A half-written first snapshot was published (partly open)](half-written-first-snapshot-is-published.md)
+- [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
+- [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
+- [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
+- [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
+- [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
+- [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
+- [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
+- [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
+- [A checksum file counted as rsync's, and rsync's `.gz` file did not](rsync-names-are-misclassified.md)
+- [A change between a fingerprint's samples passed](sampled-fingerprint-misses-change.md)
+- [A shard's worker trained on a file that a job had removed](shard-worker-trains-on-removed-file.md)
+- [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)
+- [One slow disk with 1% of the rows blocked every round](slow-disk-blocks-every-round.md)
+- [A shard worker's sole stale copy was trained on](sole-stale-copy-of-shard-worker.md)
+- [A staging entry in a shard without files was missed](staging-in-shard-without-files-is-missed.md)
+- [A rejected copy decided the categories](stale-copy-decides-encoding.md)
+- [A stale copy whose files had other names passed the manifest](stale-copy-with-other-names-passes-manifest.md)
+- [A truncated file in the root overrode the manifest](stale-root-file-overrides-manifest.md)
+- [A throttled listing was taken for an empty one](throttled-listing-with-manifest-omits-files.md)
+- [A throttled listing undid a revert](throttled-listing-with-manifest-undoes-revert.md)
+- [`train` ignored the manifest](train-ignores-manifest.md)
+- [A truncated copy set the coverage's denominator](truncated-copy-sets-coverage-denominator.md)

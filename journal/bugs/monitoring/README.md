@@ -1,0 +1,27 @@
+# Bugs: status, metrics and alerts
+
+- [The delay alert missed a full disk](delayed-alert-misses-full-disk.md)
+- [`status` showed no problem while a replica's certificate had expired](expired-certificate-shows-no-problem.md)
+- [A file name forged a suggested command in `status`](file-name-forges-suggested-command-in-status.md)
+- [An automatic follow-up hides the failure of a request with another weight column](follow-up-hides-failure-with-other-weight.md)
+- [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
+- [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
+- [A later request hid a late retrain](later-request-hides-late-retrain.md)
+- [A mistyped column marked every worker as failed](missing-column-fails-workers.md)
+- [A revert reset the client's model age](model-age-is-reset-by-revert.md)
+- [The model in service linked to a retrain that "published no model"](model-links-to-failed-attempt.md)
+- [A lost quorum raised the alert that advises a restore](no-model-alert-fires-without-quorum.md)
+- [An override of an older hour hid the newer hour's failure](override-of-older-hour-hides-newer-failure.md)
+- [A pause made a daily model stale after 70 minutes](pause-resets-interval-and-raises-stale-alert.md)
+- [A worker behind a relay stayed unresponsive for 25 s after it resumed](relayed-worker-stays-unresponsive.md)
+- [The advised command dropped a sampling rate](resubmission-command-drops-sampling-rate.md)
+- [The advised command waited for another marker](resubmission-command-ignores-schedule-marker.md)
+- [The list of retrains omitted recent ones](retrain-list-omits-recent-finished-retrains.md)
+- [The list of retrains omitted one that was changing its id](retrain-list-omits-retrain-that-changes-its-id.md)
+- [The list of retrains omitted an unfinished one](retrain-list-omits-unfinished-retrain.md)
+- [A revert cleared the stale-model alert](revert-clears-stale-alert.md)
+- [A revert to a promoted candidate was labelled a promotion](revert-is-labelled-promotion.md)
+- [After a short retrain, `status` listed no failed worker](short-retrain-hides-failed-worker.md)
+- [A stale named model showed under "No problems"](stale-named-model-is-no-problem.md)
+- [An unready replica exported stale gauges](unconfirmed-gauges-are-exported.md)
+- [A worker's state lagged by 25 s in both directions](worker-state-ignores-heartbeats.md)

@@ -1,0 +1,18 @@
+# Bugs: the optimizer
+
+- [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
+- [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
+- [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
+- [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
+- [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
+- [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
+- [A few nulls in a timestamp column remove its slope](null-in-timestamp-column-stops-publication.md)
+- [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
+- [Scoring retries returned to one point until `max_rounds`](quantized-retries-repeat-one-point.md)
+- [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
+- [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
+- [Shares between 0 and 1 beside timestamps ended unconverged](shares-with-maximum-one-are-not-shifted.md)
+- [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
+- [A reader's rounding of large terms (partly open)](timestamp-pair-no-convergence.md)
+- [One cell of 0 stopped publication](zero-in-positive-column-stops-publication.md)
+- [Ordinary columns beside timestamps ended unconverged (partly open)](zero-inflated-columns-prevent-convergence.md)

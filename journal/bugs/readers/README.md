@@ -1,0 +1,59 @@
+# Bugs: reading files
+
+- [A CSV file that pandas and Spark write for different cells was read as pandas'](ambiguous-backslash-escapes.md)
+- [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
+- [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
+- [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
+- [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
+- [A categorical column of ids exceeded the memory limit, and was not refused (partly open)](categorical-column-of-ids-never-finishes.md)
+- [A categorical element of a vector merged large identifiers](categorical-element-merges-large-identifiers.md)
+- [Long texts and compressed lists exceeded the memory limit](compressed-list-batch-exceeds-memory-limit.md)
+- [Only the first of concatenated Arrow streams was read](concatenated-arrow-streams-lose-rows.md)
+- [Concatenated files were read as empty if the last one was](concatenation-ending-in-empty-file-loses-rows.md)
+- [A configured marker was read as data](configured-marker-is-read-as-data.md)
+- [A corrupt length in a compressed Arrow file made `train` wait without end](corrupt-arrow-buffer-length-hangs-train.md)
+- [One flipped bit in an Arrow file ended every worker](corrupt-arrow-file-crashes-pool.md)
+- [A corrupt file made a healthy one invalid](corrupt-sibling-fails-healthy-file.md)
+- [A CSV part that was cut at the end of a line, or emptied in an object store, lost rows (partly open)](csv-part-cut-at-line-end.md)
+- [The shard `base_20270101` was taken for Hive's](dated-base-directory-is-refused-as-hive.md)
+- [The shard `delta_2027_01` was taken for Hive's](dated-delta-directory-is-refused-as-hive.md)
+- [One column was read with two decimal separators](decimal-separator-differs-within-column.md)
+- [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
+- [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
+- [A shard without rows was refused for its columns](empty-shard-is-refused.md)
+- [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
+- [An escaped line break in the last column was refused](escaped-line-break-in-last-column-is-refused.md)
+- [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
+- [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
+- [A default Feather file within the documented limit was refused](feather-within-documented-limit-is-refused.md)
+- [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
+- [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
+- [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
+- [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
+- [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
+- [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
+- [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
+- [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
+- [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
+- [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
+- [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
+- [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
+- [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
+- [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
+- [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
+- [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
+- [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
+- [Several Arrow files of one large batch exceeded the memory limit](several-arrow-files-exceed-memory-limit.md)
+- [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
+- [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
+- [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
+- [`45.300` was read as a fraction beside a column of decimal commas (partly open)](thousands-points-beside-decimal-commas.md)
+- [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
+- [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
+- [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
+- [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit (open for remote files)](unmeasured-batches-exceed-memory-limit.md)
+- [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
+- [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
+- [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
+- [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
+- [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)

@@ -1,0 +1,41 @@
+# Bugs: scoring and exports
+
+- [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
+- [The score of a vector of Python decimals depends on the other rows](decimal-vector-score-depends-on-batch.md)
+- [Earlier releases score a model with inexact aliases differently](earlier-readers-ignore-inexact-aliases.md)
+- [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
+- [Equal categories in two files became two](equal-categories-split-across-files.md)
+- [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
+- [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
+- [The exports take an `np.float32` in an object column for another id (partly open)](exports-match-float32-object-to-identifier.md)
+- [The exports scored NaN for the exact text of a float16 from 1000](exports-score-exact-float16-text-as-nan.md)
+- [The text of a float16 category scored as unseen](exports-score-float16-text-as-unseen.md)
+- [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
+- [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
+- [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
+- [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
+- [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
+- [A float16 vector beside Python integers is truncated](float16-vector-beside-integers-is-truncated.md)
+- [A float32 category above 2^24 scored as unseen in a CSV file](float32-category-differs-in-csv.md)
+- [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
+- [Two float64 values with one float32 text became one category](float64-values-share-a-float32-text.md)
+- [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
+- [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
+- [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
+- [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
+- [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
+- [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
+- [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
+- [`predict` mixed two versions of a replaced file](predict-mixes-versions-of-replaced-file.md)
+- [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
+- [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
+- [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
+- [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
+- [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
+- [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
+- [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
+- [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
+- [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
+- [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
+- [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)

@@ -1,0 +1,12 @@
+# Bugs: security and clients
+
+- [A `[[relays]]` table could not be added to the file that `init` writes](appended-relay-table-invalidates-configuration.md)
+- [`Client` could not pause the schedule](client-lacks-schedule-and-preload-requests.md)
+- [A compressed body without a token stalled a replica](compressed-body-without-token-stalls-replica.md)
+- [Four mistakes with credentials had no clear error](credential-mistakes-pass-silently.md)
+- [The lower bounds allowed dependencies that give wrong results](model-format-version-with-old-msgspec.md)
+- [A malformed header put the operator token in the log](operator-token-is-logged-after-malformed-header.md)
+- [Replicas logged "Future exception was never retrieved"](unretrieved-handshake-error.md)
+- [Workers sent their tokens to a revoked relay](workers-send-tokens-to-revoked-relay.md)
+- [A write blocked for 120 s on one stalled connection](write-blocks-for-two-minutes-on-stalled-connection.md)
+- [With a wrong CA and one replica down, `follow_models` never raised](wrong-ca-hangs-follow-models-with-one-replica-down.md)

@@ -1,0 +1,46 @@
+# Bugs: waits, listings and workers
+
+- [A retrain with an absent column stays delayed while one worker is frozen or has no files (open)](absent-column-delays-retrain.md)
+- [A large worker in a crash loop kept a retrain waiting without end](crash-loop-extends-wait-for-large-worker.md)
+- [Two delayed retrains reset each other's timeouts](delayed-retrains-alternate-without-timeout.md)
+- [An encoded window waited for a snapshot on no worker](encoded-window-waits-for-snapshot-on-no-worker.md)
+- [A retrain waits 20 to 25 s if every relay of a site has stalled connections to the leader](every-relay-has-fault.md)
+- [Hung CSV files kept their workers from loading any other file](hung-csv-files-block-healthy-files.md)
+- [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
+- [A hung file kept a round open past every timeout](hung-file-keeps-round-open-past-deadline.md)
+- [A hung listing blocked every model's retrains](hung-listing-blocks-queue-as-committing.md)
+- [Parquet files that hung midway blocked their worker's other files (partly open)](hung-parquet-files-block-healthy-files.md)
+- [CSV files that hung midway blocked their worker's other files](hung-sector-blocks-healthy-csv-files.md)
+- [Invalid files starved the profile round's queue](invalid-files-starve-profile-queue.md)
+- [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
+- [A late file with a null was refused](late-file-with-null-blocks-coverage.md)
+- [Slow steps on contended cores](leader-blas-threads.md)
+- [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)
+- [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
+- [A healthy snapshot failed as having no clicks while the only shard with clicks was down](only-click-shard-down.md)
+- [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
+- [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
+- [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
+- [A restart of a pool's largest worker failed a retrain, or shortened its window](restart-of-large-worker-fails-retrain.md)
+- [A paused worker was not readmitted when it resumed](resumed-worker-is-not-readmitted.md)
+- [A file that had been invalid was trained on without its categories](returning-large-worker-skips-profile.md)
+- [Each dictionary of an Arrow stream on S3 takes a serial request (open)](s3-arrow-dictionaries-take-serial-requests.md)
+- [No batch of a remote Arrow stream with 7 or more dictionary columns was measured](s3-arrow-stream-with-dictionaries-is-not-measured.md)
+- [Text columns made a compressed Arrow file on S3 5 to 8 times slower (request count open)](s3-arrow-text-columns-take-serial-requests.md)
+- [A panic of the S3 client hung the leader's tasks](s3-client-panic-hangs-leader.md)
+- [An error document with status 200 ended an S3 listing](s3-error-document-ends-listing.md)
+- [One S3 key with `//` kept every window pending](s3-key-with-double-slash-blocks-windows.md)
+- [Listings ignored an address range in `NO_PROXY`](s3-listing-ignores-no-proxy-range.md)
+- [A reset in the body of an S3 listing was not retried](s3-listing-is-not-retried.md)
+- [An endpoint with a default port or capitals failed every listing](s3-listing-signs-another-host-header.md)
+- [A second model evicted a window far below the memory limit](second-model-evicts-window-below-memory-limit.md)
+- [Data that returned after a partial follow-up was never trained on](second-return-starts-no-follow-up.md)
+- [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
+- [A standby's stale copy was trained on while the primary was still listing its disk](slow-listing-lets-stale-standby-train.md)
+- [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
+- [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
+- [A pause of a worker's disk cost its rows after 15 s](storage-pause-on-own-disk-drops-rows.md)
+- [`train` reported S3 throttling as bad input](train-reports-s3-throttling-as-bad-input.md)
+- [`train` never ended after its files were compacted](train-waits-forever-after-compaction.md)
+- [Unreadable small files blocked their packed splits](unreadable-small-files-block-their-packs.md)
+- [A worker that was restarted with another site or shard was never used](worker-changes-site.md)

@@ -1,12 +1,0 @@
-# In a window, the gate rejects a correct offset that changes as the features drift (open)
-
-**Found by** a model that wrote none of the code, testing the gate. With `window = 4`, an offset's deviation fell 2.5-fold as the features' coefficients doubled.
-The clicks followed it with a slope of 1, and the candidate was 7.7% better, but the gate rejected it with "the clicks do not follow it". It also rejected a
-2-fold widening with weaker features. `detnewton model override` publishes the model.
-
-**Cause.** `OffsetFit.find_change` in `verdicts/offsets.py` takes a high `calibration_loss` as evidence that the clicks do not follow the
-offset. A window's candidate also fits the older hours, so it is miscalibrated on an hour that has drifted: by 4.1% in the test, against a limit of 3%.
-
-**85a44dc has the bug too.** adcb41e, which lacks that condition, publishes the hour. No fix that keeps the condition has been tried.
-
-**Test.** `test_a_correct_offset_may_narrow_in_a_window` in `tests/verdicts/test_drifting_offsets.py` is an expected failure, and passes if the deviation is unchanged.

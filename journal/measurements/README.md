@@ -1,0 +1,26 @@
+# Measurements and reviews
+
+- [The new scheduler under faults, with real processes](scheduler-fault-runs.md)
+- [The queue and backups on 24 and 200 machines](scheduler-on-real-machines.md)
+- [The queue and backups on 800 machines](eight-hundred-machines.md)
+- [Which of the optimizer's rules save rounds](optimizer-ablation.md)
+- [`train` against its roofline](train-roofline.md)
+- [The baseline commit](baseline.md)
+- [Two billion rows on 800 machines](full-scale-run.md)
+- [One read of 2 billion rows on 120 machines](single-read-on-120-machines.md)
+- [1,000 workers across four sites](wide-area-latency.md)
+- [Faults on separate machines](deployment-faults.md)
+- [A pool of 1,000 workers on one machine](pool-on-one-machine.md)
+- [100 consecutive hours on 1,000 workers](consecutive-hours.md)
+- [Comparing fairly with other libraries](peer-comparison.md)
+- [The fault harness](fault-harness.md)
+- [What the fault suite found](fault-findings.md)
+- [Intermittent test failures](intermittent-failures.md)
+- [An independent check of the promises](independent-check.md)
+- [The second independent check](independent-check-2.md)
+- [The third independent check](independent-check-3.md)
+- [Other inputs of each kind](other-inputs-check.md)
+- [First-use review](first-use-review.md)
+- [What the code assumes about its libraries](library-assumptions.md)
+- [Structure review](structure-review.md)
+- [The worker pool on 24 machines](pool-on-real-machines.md)

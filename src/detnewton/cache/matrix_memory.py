@@ -1,0 +1,51 @@
+"""The part of a worker's memory limit that its Hessians take, which grows with the square of the feature count."""
+
+import math
+from collections.abc import Sequence
+
+from detnewton.cache.split_cache import ColumnKey
+from detnewton.errors import MemoryLimitError
+from detnewton.model.encoding import group_feature_names
+
+MAX_MATRIX_SHARE = 0.75
+"""Of the memory limit. The rest holds rows and read buffers."""
+_MIN_MATRIX_COUNT, _MAX_MATRIX_COUNT = 20, 52
+"""The measured range of a retrain's peak, in float64 matrices: Hessians, factors, messages and freed heap memory."""
+_THREAD_MATRIX_COUNT = 2
+"""The Hessians of the slices that wait to be added up."""
+_CONCURRENT_MATRIX_COUNT = 16
+"""For each further retrain, whose peak does not coincide with the others'."""
+_OVERHEAD_BYTES = 230 * 10**6
+"""What the libraries leave of the documented overhead beyond the limit. Reads need up to half of it."""
+
+
+def _count_bytes(columns: ColumnKey, matrix_count: int) -> int:
+    return matrix_count * 8 * (len(columns.feature_names) + 1) ** 2
+
+
+def estimate_matrix_bytes(retrains: Sequence[ColumnKey], thread_count: int) -> int:
+    """Return an upper estimate of what the matrices of concurrent `retrains` take of the limit."""
+    *others, largest = sorted(_count_bytes(columns, 1) for columns in retrains) or [0]
+    byte_count = largest * (_MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count)
+    return max(byte_count + _CONCURRENT_MATRIX_COUNT * sum(others) - _OVERHEAD_BYTES // 2, 0)
+
+
+def compute_required_memory_limit(columns: ColumnKey) -> int:
+    """Return the smallest limit that holds the lower estimate of the matrices."""
+    return math.ceil((_count_bytes(columns, _MIN_MATRIX_COUNT) - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
+
+
+def check_matrix_bytes(columns: ColumnKey, memory_limit: int) -> None:
+    """Raise `MemoryLimitError` if even the lower estimate does not fit, so that no model that might is refused."""
+    if (required_memory_limit := compute_required_memory_limit(columns)) > memory_limit:
+        byte_count = _count_bytes(columns, _MIN_MATRIX_COUNT)
+        features = group_feature_names(columns.feature_names, columns.encoding)
+        name = max(features, key=lambda name: len(features[name]))
+        count = len(features[name])
+        advice = f"exclude column {name!r}, whose categories are {count} of them" if count > 2 else "use fewer features"
+        raise MemoryLimitError(
+            f"{len(columns.feature_names)} features need at least {byte_count / 1e6:.0f} MB of matrices, "
+            f"which is too much for memory_limit={memory_limit / 1e6:.0f}MB: {advice}, or raise the limit to "
+            f"{math.ceil(required_memory_limit / 1e6)}MB",
+            required_memory_limit,
+        )

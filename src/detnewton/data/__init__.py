@@ -1,1 +1,0 @@
-"""Shard files, manifests and synthetic data."""

@@ -1,0 +1,88 @@
+"""Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from functools import cache, partial
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileMetadata, PartitionValue
+from detnewton.model.cell_text import fold_name
+from detnewton.readers.table_file import RowSpan, TableFile
+from detnewton.row_filter.values import can_match_partition, convert_to_datetime
+
+PartitionFilter = Callable[[FileMetadata], bool]
+"""Returns False only if `where` selects no row with these partition values, of which some may be omitted."""
+
+NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+"""What Spark, Hive and Arrow write for a null."""
+_PARTITION_METADATA = {b"detnewton.partition": b""}
+_TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
+
+
+def parse_partition_values(path: str) -> dict[str, PartitionValue]:
+    """Return the text of each directory `KEY=VALUE` of a file's `path`. The deepest of equal keys applies."""
+    parts = (component.partition("=") for component in path.split("/")[:-1])
+    return {
+        unquote(key): None if value in ("", NULL_PARTITION_VALUE) else unquote(value)
+        for key, separator, value in parts
+        if key and separator
+    }
+
+
+def is_partition_field(field: pa.Field) -> bool:
+    return bool(field.metadata == _PARTITION_METADATA)
+
+
+def list_unselected_keys(table: TableFile, settings: DataSettings) -> list[str]:
+    """Return the partition columns that no setting names exactly. They are no features, whatever a pattern matches."""
+    names = set(
+        map(fold_name, (*settings.features, *settings.categorical, *(settings.ids or ()), *(settings.bucket or ())))
+    )
+    return [field.name for field in table.schema if is_partition_field(field) and fold_name(field.name) not in names]
+
+
+def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
+    """Return None without `where`."""
+    if (row_filter := settings.row_filter) is None:
+        return None
+
+    @cache
+    def can_match_values(metadata: FileMetadata) -> bool:
+        values: dict[str, object] = dict(metadata.partition_values)
+        try:
+            values |= {key: convert_to_datetime(values[key]) for key in metadata.temporal_keys if values.get(key)}
+        except ValueError:  # The reader reports it.
+            return True
+        return can_match_partition(row_filter, values)
+
+    return can_match_values
+
+
+def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
+    """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
+    metadata = metadata or FileMetadata(tuple(parse_partition_values(table.path).items()))
+    stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
+    if not (
+        constants := {key: value for key, value in metadata.partition_values if fold_name(key) not in stored_names}
+    ):
+        return table
+    temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
+    fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
+    schema = pa.schema([*table.schema, *fields], table.schema.metadata)
+
+    def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        stored_columns = span.read_columns([name for name in names if name not in constants])
+        for name in names:
+            if name in constants:
+                yield pa.chunked_array([pa.repeat(constants[name], span.row_count)])
+            else:
+                yield next(stored_columns)
+
+    def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
+        for span in stored.read_spans([name for name in names if name not in constants]):
+            yield replace(span, read_columns=partial(read_columns, span), temporal_names=temporal_names)
+
+    return table.wrap_spans(read_spans, schema)

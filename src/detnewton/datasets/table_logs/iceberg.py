@@ -1,0 +1,187 @@
+"""Apache Iceberg tables, through `pyiceberg`."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from pyiceberg.catalog import load_catalog
+from pyiceberg.conversions import from_bytes
+from pyiceberg.io.pyarrow import _read_deletes
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestFile
+from pyiceberg.partitioning import PartitionField
+from pyiceberg.table import StaticTable, Table
+from pyiceberg.table.delete_file_index import DeleteFileIndex
+from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
+from pyiceberg.transforms import VoidTransform
+
+from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog
+from detnewton.errors import InputError
+from detnewton.formats.splits import FileMetadata, PartitionValue
+from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
+from detnewton.readers.deleted_rows import encode_deleted_rows
+from detnewton.readers.stores.locations import resolve_uri
+
+_EntryGroups = dict[tuple[tuple[str, PartitionValue], ...], list[ManifestEntry]]
+"""A manifest's entries, by their partition values."""
+
+
+class _Manifest(NamedTuple):
+    file: ManifestFile
+    bounds: dict[str, tuple[Any, ...]]
+    """The lowest and the highest value of each partition key that has no null."""
+    constants: Partition
+
+    def overlaps(self, texts: Partition) -> bool:
+        for key in texts.keys() & self.bounds.keys():
+            (lower, upper), text = self.bounds[key], texts[key]
+            if type(lower) is int and str(text).isdecimal() and not lower <= int(str(text)) <= upper:
+                return False
+            if isinstance(lower, str) and isinstance(text, str) and lower != upper and not lower <= text <= upper:
+                return False
+        return True
+
+
+def load_table(root: str) -> Table:
+    """`root` is `iceberg://CATALOG/NAMESPACE.TABLE`, a metadata file, or a directory with a version hint."""
+    if match := re.fullmatch(r"iceberg://([^/]+)/([^/]+)/?", root):
+        return load_catalog(match[1]).load_table(match[2])
+    store, path = resolve_uri(root)
+    if not (store.is_local or root.startswith("s3://")):
+        raise InputError("an Iceberg table that is neither local nor in S3 needs iceberg://CATALOG/NAMESPACE.TABLE")
+    properties = {f"s3.{key.replace('_', '-')}": value for key, value in store.get_client_options().items()}
+    return StaticTable.from_metadata(path if store.is_local else f"s3://{path}", properties)
+
+
+class IcebergLog(TableLog):
+    def __init__(self, root: str, version: str | None) -> None:
+        self._table = table = load_table(root)
+        self._snapshot = table.snapshot_by_id(int(version)) if version else table.current_snapshot()
+        if version and self._snapshot is None:
+            raise InputError(f"snapshot id {version} of the Iceberg table has expired")
+        self.version = str(self._snapshot.snapshot_id) if self._snapshot else ""
+        self._schema, self._specs = table.schema(), table.specs()
+        self.partition_keys = [field.name for field in table.spec().fields]
+        self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or ()))
+        self._temporal_keys = tuple(
+            field.name for field in self._schema.fields if str(field.field_type).startswith(("date", "timestamp"))
+        )
+        self._manifests: dict[int, list[_Manifest]] = {}
+        self._entries: dict[str, _EntryGroups] = {}
+
+    def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
+        entries, index, files = self._list_entries(self._snapshot, selection), DeleteFileIndex(), []
+        positions = {}
+        for entry in entries:
+            if (file := entry.data_file).content == DataFileContent.EQUALITY_DELETES:
+                raise InputError(f"{file.file_path} has equality deletes, which are unsupported: compact its partition")
+            if file.content == DataFileContent.POSITION_DELETES:
+                index.add_delete_file(entry, file.partition)
+                positions[file.file_path] = _read_deletes(self._table.io, file)
+        for entry in (entry for entry in entries if entry.data_file.content == DataFileContent.DATA):
+            values = self._get_partition(file := entry.data_file)
+            if file.file_format != FileFormat.PARQUET:
+                raise InputError(f"{file.file_path} has the format {file.file_format.name}, expected Parquet")
+            if keys := sorted(selection.values.keys() - values.keys()):
+                raise InputError(f"{file.file_path} has an earlier partition spec, without {keys}: rewrite it")
+            deletes = index.for_data_file(entry.sequence_number or 0, file, file.partition)
+            parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
+            rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
+            metadata = FileMetadata(
+                tuple(values.items()), self._mapping, encode_deleted_rows(rows), self._temporal_keys
+            )
+            files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
+        return files
+
+    def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
+        """A manifest that spans several partitions is read only when the caller has reached its upper bound."""
+        groups: dict[Any, list[_Manifest]] = defaultdict(list)
+        for manifest in self._list_manifests(self._snapshot):
+            groups[manifest.bounds.get(keys[0], (None, None))[1]].append(manifest)
+        pending: set[tuple[Any, ...]] = set()
+        for upper in [None, *sorted(groups.keys() - {None}, reverse=True)]:
+            batch = {values for values in pending if upper is not None and values[0] > upper}
+            yield batch
+            pending -= batch
+            for manifest in groups[upper]:
+                partitions = [manifest.constants]
+                if not manifest.constants.keys() >= set(keys):
+                    partitions = [dict(items) for items in self._read_entries(manifest.file)]
+                pending.update(tuple(map(item.get, keys)) for item in partitions if item.get(keys[0]) is not None)
+        yield pending
+
+    def list_original_paths(self, selection: PartitionSelection) -> set[str]:
+        def list_paths(snapshot: Snapshot | None) -> dict[str, int | None]:
+            return {entry.data_file.file_path: entry.snapshot_id for entry in self._list_entries(snapshot, selection)}
+
+        paths = list_paths(self._snapshot)
+        for snapshot in ancestors_of(self._snapshot, self._table.metadata):
+            is_compaction = snapshot.summary is not None and snapshot.summary.operation == Operation.REPLACE
+            is_relevant = is_compaction and snapshot.snapshot_id in paths.values()
+            if is_relevant and (parent := self._table.snapshot_by_id(snapshot.parent_snapshot_id or 0)):
+                before, after = list_paths(parent), list_paths(snapshot)
+                paths = {path: item for path, item in paths.items() if path in before or path not in after}
+                paths |= {path: item for path, item in before.items() if path not in after}
+        return set(paths)
+
+    def _list_entries(self, snapshot: Snapshot | None, selection: PartitionSelection) -> list[ManifestEntry]:
+        return [
+            entry
+            for manifest in self._list_manifests(snapshot)
+            if manifest.overlaps(selection.values) and selection.may_contain(manifest.constants, self._temporal_keys)
+            for items, entries in self._read_entries(manifest.file).items()
+            if selection.may_contain(dict(items), self._temporal_keys)
+            for entry in entries
+        ]
+
+    def _read_entries(self, manifest: ManifestFile) -> _EntryGroups:
+        if (groups := self._entries.get(manifest.manifest_path)) is None:
+            groups = defaultdict(list)
+            for entry in manifest.fetch_manifest_entry(self._table.io):
+                groups[tuple(self._get_partition(entry.data_file).items())].append(entry)
+            self._entries[manifest.manifest_path] = groups
+        return groups
+
+    def _list_manifests(self, snapshot: Snapshot | None) -> list[_Manifest]:
+        if snapshot is None:
+            return []
+        if snapshot.snapshot_id not in self._manifests:
+            files = (
+                file
+                for file in snapshot.manifests(self._table.io)
+                if file.has_added_files() or file.has_existing_files()
+            )
+            self._manifests[snapshot.snapshot_id] = list(map(self._decode_bounds, files))
+        return self._manifests[snapshot.snapshot_id]
+
+    def _decode_bounds(self, file: ManifestFile) -> _Manifest:
+        bounds = {}
+        for field, summary in zip(self._specs[file.partition_spec_id].fields, file.partitions or (), strict=False):
+            if not (summary.contains_null or summary.contains_nan) and summary.lower_bound and summary.upper_bound:
+                data_type: Any = field.transform.result_type(self._schema.find_type(field.source_id))
+                pair = summary.lower_bound, summary.upper_bound
+                bounds[field.name] = tuple(self._convert_value(field, from_bytes(data_type, bound)) for bound in pair)
+        return _Manifest(file, bounds, {key: lower for key, (lower, upper) in bounds.items() if lower == upper})
+
+    def _get_partition(self, file: DataFile) -> Partition:
+        return {
+            field.name: self._convert_value(field, file.partition[index])
+            for index, field in enumerate(self._specs[file.spec_id].fields)
+            if not isinstance(field.transform, VoidTransform)
+        }
+
+    def _convert_value(self, field: PartitionField, value: Any) -> PartitionValue:
+        source_type = self._schema.find_type(field.source_id)
+        is_number = str(source_type) in ("boolean", "int", "long", "float", "double")
+        converted: PartitionValue = value
+        return converted if value is None or is_number else field.transform.to_human_string(source_type, value)
+
+
+def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:
+    mapped_fields = {item.field_id: (tuple(item.names), item.fields) for item in name_mapping}
+    for field in getattr(parent, "fields", ()):
+        if field.initial_default is not None:
+            raise InputError(f"column {field.name!r} has an initial-default, which is unsupported")
+        names, child_mapping = mapped_fields.get(field.field_id, ((), ()))
+        yield MappedColumn(field.name, field.field_id, names, tuple(_map_columns(field.field_type, child_mapping)))

@@ -1,0 +1,1 @@
+"""Scoring of files with a model, for `predict` and `evaluate`."""

@@ -1,0 +1,72 @@
+"""Numbers the segments of `evaluate --by`: the distinct combinations of the values of some columns."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import compress
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from detnewton.errors import InputError, format_names
+from detnewton.model.cell_text import MISSING_CATEGORY
+from detnewton.model.encoder import restore_float_type
+from detnewton.readers import cells
+from detnewton.readers.segment_columns import format_segment_value
+from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
+
+MAX_SEGMENT_COUNT = 1_000_000
+
+
+class SegmentIndex:
+    """Values are compared as categories are, so 7 in one file and "7" in another are one segment."""
+
+    def __init__(self, column_names: Sequence[str]) -> None:
+        self.column_names = list(dict.fromkeys(column_names))
+        self._segment_indices: dict[tuple[int, ...], int] = {}
+        self._codes_by_text: dict[str, int] = {}
+        self._codes_by_cell: dict[bytes | str | int, int] = {}
+
+    def check_columns(self, table: TableFile) -> None:
+        for name in map(table.resolve_name, self.column_names):
+            if (count := [*table.schema.names, *table.vector_types].count(name)) != 1:
+                raise InputError(f"column {name!r} of --by {f'occurs {count} times' if count else 'is missing'}")
+            if name in table.vector_types or pa.types.is_nested(table.schema.field(name).type):
+                raise InputError(f"column {name!r} of --by must have one value in each row")
+
+    def read_segments(self, span: RowSpan) -> np.ndarray:
+        """Return the segment index of each selected row."""
+        columns = [self._read_codes(span, name) for name in self.column_names]
+        row_indices = np.zeros(len(columns[0]), np.int64)
+        for codes in columns:
+            distinct, row_indices = np.unique(row_indices << 32 | codes, return_inverse=True)
+        examples, known = np.empty_like(distinct), self._segment_indices
+        examples[row_indices] = np.arange(len(row_indices))
+        keys = zip(*(codes[examples].tolist() for codes in columns), strict=True)
+        indices = np.array([known.setdefault(key, len(known)) for key in keys])
+        if len(known) > MAX_SEGMENT_COUNT:
+            raise InputError(f"--by {format_names(self.column_names)} gives over {MAX_SEGMENT_COUNT} segments")
+        return indices[row_indices]
+
+    def list_values(self) -> list[dict[str, str | None]]:
+        """Return each segment's value by column. That of a missing cell is None."""
+        texts = [None if text == MISSING_CATEGORY else text for text in self._codes_by_text]
+        return [dict(zip(self.column_names, map(texts.__getitem__, key), strict=True)) for key in self._segment_indices]
+
+    def _read_codes(self, span: RowSpan, name: str) -> np.ndarray:
+        parts = []
+        for _, part, stored in read_column_parts(replace(span, read_batches=lambda _name: None), [name]):
+            values, indices = cells.factorize_categories(stored, name, part)
+            is_used = np.bincount(indices) > 0
+            codes = np.zeros(len(is_used), np.int64)
+            codes[is_used] = list(map(self._find_code, compress(restore_float_type(values, stored), is_used.tolist())))
+            parts.append(codes[indices])
+        return span.take_selected(np.concatenate(parts))
+
+    def _find_code(self, cell: Any) -> int:
+        is_cacheable = type(cell) in (bytes, str, int)  # Equal cells of other types may have different texts.
+        if (code := self._codes_by_cell.get(cell) if is_cacheable else None) is None:
+            code = self._codes_by_text.setdefault(format_segment_value(cell), len(self._codes_by_text))
+            if is_cacheable:
+                self._codes_by_cell[cell] = code
+        return code

@@ -1,1 +1,0 @@
-"""Models in other tools' formats, and the scoring of files."""

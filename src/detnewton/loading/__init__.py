@@ -1,0 +1,1 @@
+"""Conversion of a split's files to chunks of encoded rows in memory."""

@@ -1,0 +1,379 @@
+"""Loading of one chunk: consecutive rows of a split, from one file or from several small ones.
+
+The labels, weights and offsets are read first. Then threads decode ranges of columns and store each column straight
+into the tiles, so no file is ever in memory as a whole. The page decoder takes the Parquet columns that it can. Arrow
+reads all others, and is the only source of error messages.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+import xxhash
+
+from detnewton.errors import InputError
+from detnewton.formats.conventions import Convention
+from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.loading.holdout import compute_row_keys
+from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.ids.block import IdBlock
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
+from detnewton.numerics.sampling import sample_keys, sample_rows
+from detnewton.numerics.split_rows import SegmentColumn, SplitRows
+from detnewton.numerics.stored_columns import StoredColumns
+from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.corrections import Correction
+from detnewton.readers import cells
+from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, STACK_SHAPE, Job
+from detnewton.readers.roles import RoleReader
+from detnewton.readers.segment_columns import join_segment_parts, read_segment_parts
+from detnewton.readers.selection import select_span
+from detnewton.readers.table_file import BATCH_ROW_COUNT, RowSpan
+from detnewton.row_filter.tree import RowFilter
+
+_TASK_BYTES = 15 * 2**20
+"""Of loaded rows. A thread reads about as much of the file at once."""
+_READ_AHEAD_TASK_BYTES = _TASK_BYTES // 4
+"""Where small reads cost no more than large ones, small buffers save page faults."""
+_BATCH_CELL_COUNT = 2**19
+THREAD_BUFFER_BYTES = 32 * 2**20
+"""What a decoding thread holds: a task's column chunks, a page, a dictionary, and a batch with its rounding errors."""
+_SHORT_CHUNK_ROW_COUNT = 2**18
+_LONG_CHUNK_ROW_BYTES = 96
+"""For each row beyond the former: copies of the label, the weight and the offset, and two threads' columns."""
+_LOADING_ENTRY_BYTES = 64
+"""For an entry of a list of ids: Arrow's levels and values, its key, and copies of its slot and value."""
+
+
+@dataclass(frozen=True)
+class ColumnPlan:
+    """How the files of one schema provide the features."""
+
+    feature_names: tuple[str, ...]
+    input_names: list[str]
+    segment_names: dict[str, bool]
+    """The columns of the setting `segments`, and whether the file has each."""
+    indexes: dict[str, int]
+    """The index of each feature that the file has, in file order."""
+    absent_indexes: list[int]
+    absent_values: dict[str, float]
+    """The value of each encoded feature where its column is absent."""
+    allows_missing: bool
+    flat_names: list[str | None]
+    """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
+    item_sizes: np.ndarray
+    """For each feature, the bytes of the float that holds it exactly."""
+    row_byte_count: int
+    """About what a loaded row takes, if every column that may have rounding errors does."""
+    buffer_row_byte_count: int
+    """What a row takes in addition until its chunk is loaded."""
+    mismatch: str | None
+    """How the file's own features differ from the requested ones."""
+    id_names: frozenset[str] = frozenset()
+    """The columns of id fields that the file has."""
+    list_names: tuple[str, ...] = ()
+    """The stored name of each that holds lists or vectors, once for each of its fields."""
+    flat_id_names: dict[str, str] = field(default_factory=dict)
+    """The stored name of each that the page decoder may read, because it holds texts or signed integers."""
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The rows of a chunk that come from one file."""
+
+    span: RowSpan
+    context: str
+    plan: ColumnPlan
+    roles: RoleReader
+    holdout_fraction: float
+    holdout_seed: int
+    corrections: tuple[Correction, ...] = ()
+    """Those whose columns the file has."""
+    list_length: float = 0.0
+    """The mean count of a row's entries in `plan.list_names`."""
+    file_index: int = 0
+    """In the split."""
+    is_continued: bool = False
+    """The next segment is a slice of the same span."""
+    holdout_columns: tuple[str, ...] = ()
+    """If there are any, their values choose the held-out rows, instead of `holdout_seed` and the row index."""
+
+    @property
+    def rows(self) -> range:
+        return range(self.span.first_row, self.span.first_row + self.span.row_count)
+
+    @property
+    def is_selected(self) -> np.ndarray:
+        return np.ones(self.span.row_count, bool) if (mask := self.span.is_selected) is None else mask
+
+    @property
+    def peak_byte_count(self) -> int:
+        byte_count = self.span.row_count * (self.plan.row_byte_count + self.plan.buffer_row_byte_count)
+        byte_count += int(self.span.row_count * self.list_length * _LOADING_ENTRY_BYTES)
+        return byte_count + max(self.span.row_count - _SHORT_CHUNK_ROW_COUNT, 0) * _LONG_CHUNK_ROW_BYTES
+
+    def select_rows(self, row_filter: RowFilter | None) -> "Segment":
+        with translate_read_errors(self.context):
+            return replace(self, span=select_span(self.span, row_filter))
+
+    def read_roles(self) -> tuple[np.ndarray, ...]:
+        """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
+        with translate_read_errors(self.context):
+            roles = self.roles.read_columns(self.span)
+            if self.holdout_columns and self.holdout_fraction:
+                keys = compute_row_keys(self.span, self.holdout_columns, self.span.row_count)
+                is_held_out = sample_keys(keys, self.holdout_fraction)
+            else:
+                is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            return *roles, is_held_out & self.is_selected, self.is_selected
+
+    def read_segment_parts(self, name: str) -> list[SegmentColumn]:
+        if not self.plan.segment_names[name]:
+            return [SegmentColumn([], np.zeros(self.span.row_count, np.uint8))]
+        with translate_read_errors(self.context):
+            return list(read_segment_parts(self.span, name))
+
+    def read_features(self, columns: Iterable[int], is_checked: bool = False) -> Iterator[np.ndarray]:
+        names = [self.plan.feature_names[column] for column in columns]
+        with translate_read_errors(self.context):
+            arrays = cells.read_values(self.span, [name for name in names if name in self.plan.indexes])
+            for name in names:
+                fill_value = self.plan.absent_values.get(name, 0.0)
+                values = next(arrays) if name in self.plan.indexes else np.full(len(self.rows), fill_value)
+                if is_checked:
+                    cells.check_finite(values, name, self.span)
+                yield values
+
+
+@dataclass(frozen=True)
+class Chunk:
+    first_row: int
+    segments: list[Segment]
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.span.row_count for segment in self.segments)
+
+    @property
+    def byte_count(self) -> int:
+        return int(sum(len(item.rows) * (item.plan.row_byte_count + 8 * item.list_length) for item in self.segments))
+
+    @property
+    def peak_byte_count(self) -> int:
+        """While it is loaded, without `THREAD_BUFFER_BYTES` for each thread."""
+        return sum(segment.peak_byte_count for segment in self.segments)
+
+    def receive_bytes(self, memory: TileMemory) -> Iterator[float]:
+        """Start the remote reads, and yield each share of the rows that arrives. The files arrive concurrently."""
+        row_count, files = self.row_count or 1, defaultdict(list)
+
+        def scale_shares(segment: Segment, shares: Iterable[float]) -> Iterator[float]:
+            with translate_read_errors(segment.context):
+                yield from (share * segment.span.row_count / row_count for share in shares)
+
+        for segment in self.segments:
+            files[segment.context].append(scale_shares(segment, segment.span.receive_bytes(memory)))
+        return map(sum, itertools.zip_longest(*map(itertools.chain.from_iterable, files.values()), fillvalue=0.0))
+
+    def collect_conventions(self) -> frozenset[Convention]:
+        return frozenset().union(*(segment.span.get_context().conventions for segment in self.segments))
+
+    def read_segment_columns(self) -> list[SegmentColumn]:
+        """Return the columns of the setting `segments`."""
+        return [
+            join_segment_parts([part for item in self.segments for part in item.read_segment_parts(name)])
+            for name in self.segments[0].plan.segment_names
+        ]
+
+
+@dataclass(frozen=True)
+class ChunkSummary:
+    """What remains of a chunk after its eviction."""
+
+    column_hashes: bytes
+    byte_count: int = field(compare=False)
+    row_count: int
+    training_row_count: int
+    held_out_weight_sum: float
+    training_weight_sum: float = field(compare=False)
+    squared_weight_sum: float = field(compare=False)
+    click_weight_sum: float = field(compare=False)
+    """The rounding of these three, and `byte_count`, depend on the other models that share the tiles."""
+    conventions: frozenset[Convention] = field(compare=False)
+    """They include those of the chunks of its files that were loaded earlier."""
+    unselected_row_count: int = 0
+    unselected_weight_sum: float = 0.0
+
+
+def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
+    hashes = np.sum([np.frombuffer(chunk.column_hashes, np.uint64) for chunk in chunks], axis=0, dtype=np.uint64)
+    training_weight_sum = math.fsum(chunk.training_weight_sum for chunk in chunks)
+    row_count, unselected_count = sum(c.row_count for c in chunks), sum(c.unselected_row_count for c in chunks)
+    selected_weight_sum = training_weight_sum + math.fsum(chunk.held_out_weight_sum for chunk in chunks)
+    return SplitSummary(
+        content_hash=xxhash.xxh3_64_hexdigest(hashes.tobytes()),
+        row_count=row_count,
+        weight_sum=selected_weight_sum + math.fsum(chunk.unselected_weight_sum for chunk in chunks),
+        selected_size=SplitSize(row_count - unselected_count, selected_weight_sum) if unselected_count else None,
+        training_row_count=sum(chunk.training_row_count for chunk in chunks),
+        training_weight_sum=training_weight_sum,
+        squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
+        click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
+        conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
+    )
+
+
+class ChunkRoles:
+    """All that one model reads of a chunk, except its features."""
+
+    def __init__(self, chunk: Chunk) -> None:
+        self.chunk = chunk
+        parts = map(Segment.read_roles, chunk.segments)
+        labels, weights, offsets, is_held_out, is_selected = map(np.concatenate, zip(*parts, strict=True))
+        self._is_selected, unselected_rows = is_selected, np.flatnonzero(~is_selected)
+        self._unselected_size = len(unselected_rows), float(weights[unselected_rows].sum())
+        weights[unselected_rows] = 0
+        self.arrays = RowRoles(labels, weights, offsets, is_held_out)
+        self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
+        self._segment_columns = chunk.read_segment_columns()
+        self.id_blocks: Sequence[IdBlock] = ()
+        self.id_hashes = b""
+
+    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray) -> ChunkSummary:
+        """Add to `rows`, which have the features and `arrays`, and return their summary."""
+        segments, blocks = self.chunk.segments, [part.block for part in rows.slices]
+        rows.set_selection(self._is_selected)
+        for column in self._segment_columns:
+            rows.add_segment_column(column)
+        for block in self.id_blocks:
+            rows.add_id_block(block)
+        if not segments[0].plan.allows_missing:
+            rows.absent_column = min((i for item in segments for i in item.plan.absent_indexes), default=None)
+        return ChunkSummary(
+            column_hashes=column_hashes.tobytes() + self._role_hashes.tobytes() + self.id_hashes,
+            byte_count=rows.byte_count,
+            row_count=rows.row_count,
+            training_row_count=rows.training_row_count,
+            held_out_weight_sum=rows.held_out_weight_sum,
+            training_weight_sum=math.fsum(part.weight_sum for part in rows.slices),
+            squared_weight_sum=rows.squared_weight_sum,
+            click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
+            conventions=self.chunk.collect_conventions(),
+            unselected_row_count=self._unselected_size[0],
+            unselected_weight_sum=self._unselected_size[1],
+        )
+
+
+class ChunkLoader:
+    """Decodes the features of a chunk."""
+
+    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory, tile_row_count: int = 0) -> None:
+        """Without `roles`, the columns are for several models, so an invalid one is omitted and raises no error."""
+        self._chunk, self._is_shared = chunk, roles is None
+        self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
+        if roles is None:
+            zeros = np.zeros(self._row_count, bool)
+            roles = RowRoles(zeros, ~zeros, zeros, zeros)
+        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory, tile_row_count)
+        self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
+        """Those that may not have the file's value in every row."""
+        self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
+        self._jobs, self._job_bounds = self._plan_jobs()
+
+    def load_columns(
+        self, thread_count: int, report_progress: Callable[[float], None], encoding: object
+    ) -> StoredColumns:
+        columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes], np.int64)
+        pages = self._segments[0].span.pages if len(self._segments) == 1 else None
+        has_read_ahead = pages is not None and pages.layout.file.is_local and pages.layout.file.has_read_ahead
+        task_bytes = _READ_AHEAD_TASK_BYTES if has_read_ahead else _TASK_BYTES
+        is_decodable = self._jobs[:, :, Job.IS_DECODED].min(axis=0) > 0
+        # The page decoder reads whole column chunks, also for a part of a row group.
+        read_byte_count = int(self._jobs[:, is_decodable, Job.BYTE_COUNT].sum())
+        task_count = math.ceil(max(self._row_count * self._plan.row_byte_count, read_byte_count) / task_bytes)
+        thread_count = min(thread_count, max(thread_count * BATCH_ROW_COUNT // self._row_count, 2))
+        task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns)) or 1
+
+        def store_columns(task: np.ndarray) -> None:
+            stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()
+            if remaining := [column for column in task.tolist() if column not in stored]:
+                self._store_valid_columns(remaining)
+            report_progress(len(task) / (len(columns) or 1))
+
+        for segment in self._segments:
+            segment.span.retain_rows(segment.rows)
+        list(map_in_threads(store_columns, np.array_split(columns, task_count), min(thread_count, task_count)))
+        for segment in self._segments:
+            segment.span.retain_rows(range(0))
+        indexes = self._plan.indexes
+        if self._private_columns:
+            indexes = {name: index for name, index in indexes.items() if index not in self._private_columns}
+        hashes, conventions = self.builder.get_column_hashes().copy(), self._chunk.collect_conventions()
+        return StoredColumns(self.builder.finish_block(), indexes, hashes, encoding, conventions)
+
+    def _plan_jobs(self) -> tuple[np.ndarray, list[int]]:
+        """Return the jobs by row group and by feature, with targets relative to a column, and each segment's first."""
+        parts = []
+        for segment in self._segments:
+            if segment.span.pages is None or not self._plan.feature_names:
+                return np.zeros((1, len(self._plan.feature_names), len(Job)), np.int64), []
+            with translate_read_errors(segment.context):
+                parts.append(segment.span.pages.plan_jobs(segment.plan.flat_names, segment.rows))
+        jobs = np.concatenate(parts)
+        jobs[:, :, Job.IS_DECODED] &= jobs[:, :, Job.BYTE_COUNT] <= _TASK_BYTES  # Arrow streams larger column chunks.
+        row_counts = jobs[:, :1, Job.STOP_ROW] - jobs[:, :1, Job.START_ROW]
+        jobs[:, :, Job.ITEM_SIZE] = item_sizes = np.max([segment.plan.item_sizes for segment in self._segments], axis=0)
+        jobs[:, :, Job.TARGET_ADDRESS] = (row_counts.cumsum(axis=0) - row_counts) * item_sizes
+        return jobs, [0, *itertools.accumulate(map(len, parts))]
+
+    def _store_from_pages(self, columns: np.ndarray) -> set[int]:
+        """Return the columns that were decoded and are valid."""
+        jobs, buffers, stored = self._jobs[:, columns], [], set()
+        for segment, (start, stop) in zip(self._segments, itertools.pairwise(self._job_bounds), strict=True):
+            assert segment.span.pages is not None
+            with translate_read_errors(segment.context):
+                buffers += segment.span.pages.read_chunks(jobs[start:stop])
+        scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(8 * self._row_count * self._batch_size)
+        addresses = values.ctypes.data + np.arange(len(columns)) % self._batch_size * 8 * self._row_count
+        jobs[:, :, Job.TARGET_ADDRESS] += addresses
+        sources = np.column_stack([addresses, jobs[0, :, Job.ITEM_SIZE], columns])
+        jobs, stack = jobs.transpose(1, 0, 2).copy(), np.empty(STACK_SHAPE, np.int64)
+        for start in range(0, len(columns), self._batch_size):
+            batch = slice(start, start + self._batch_size)
+            call_kernel("decode_chunks", jobs[batch].reshape(-1, len(Job)), scratch, stack)
+            if len(decoded := sources[batch][jobs[batch, :, Job.IS_DECODED].all(axis=1)]):
+                stored |= set(decoded[:, 2].tolist()).difference(self.builder.store_addresses(decoded))
+        return stored
+
+    def _store_valid_columns(self, columns: list[int]) -> None:
+        if self._segments[0].span.selection:
+            self._private_columns.update(columns)
+        try:
+            self._store_from_arrow(columns)
+        except InputError:
+            if not self._is_shared:
+                raise
+            if len(columns) > 1:
+                for column in columns:
+                    self._store_valid_columns([column])
+            else:
+                self._private_columns.update(columns)
+                self.builder.store_columns(columns, [np.zeros(self._row_count, np.float32)])
+
+    def _store_from_arrow(self, columns: list[int]) -> None:
+        parts = [segment.read_features(columns) for segment in self._segments]
+        arrays = parts[0] if len(parts) == 1 else map(np.concatenate, zip(*map(list, parts), strict=True))
+        for start in range(0, len(columns), self._batch_size):
+            batch = columns[start : start + self._batch_size]
+            try:
+                self.builder.store_columns(batch, list(itertools.islice(arrays, len(batch))))
+            except InvalidValueError:
+                for segment in self._segments:
+                    list(segment.read_features(batch, is_checked=True))
+                raise

@@ -1,0 +1,93 @@
+"""A snapshot's feature names, which the leader and the workers find in the same way."""
+
+import heapq
+from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
+
+from detnewton.datasets.snapshots import DataFile
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import DataSettings
+from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.split_reader import FileColumns, read_feature_names
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.objective.column_patterns import merge_columns
+
+File = TypeVar("File")
+
+_COMPARED_SCHEMA_COUNT = 3
+_MERGED_SCHEMA_COUNT = 32
+_MAX_SCHEMA_ATTEMPT_COUNT = 64
+_SEARCHED_SCHEMA_BITS = 10
+"""A pattern that matches no column is looked for in up to 2 to this power files."""
+
+
+def select_schema_files(files: Sequence[File], get_size: Callable[[File], int], settings: DataSettings) -> list[File]:
+    """Return the only files that `find_feature_names` may open: the first one, then the largest ones.
+
+    If `settings` allow the files' columns to differ, the largest alternate with the last and with evenly spaced ones.
+    """
+    largest = heapq.nlargest(_MAX_SCHEMA_ATTEMPT_COUNT - 1, range(1, len(files)), key=lambda i: get_size(files[i]))
+    ranked = list(enumerate([0, *largest])) if files else []
+    if files and (settings.missing or settings.exclude):
+        bit_count = _SEARCHED_SCHEMA_BITS
+        spaced = (int(f"{n:0{bit_count}b}"[::-1], 2) * len(files) >> bit_count for n in range(1, 2**bit_count))
+        ranked += enumerate([len(files) - 1, *spaced], _COMPARED_SCHEMA_COUNT)
+    return [files[index] for index in dict.fromkeys(index for _, index in sorted(ranked))]
+
+
+def find_feature_names(files: Sequence[DataFile], settings: DataSettings) -> tuple[list[str], list[str]]:
+    """Return the columns of most of a few files, so that one file with other columns does not invalidate the rest.
+
+    `files` is the result of `select_schema_files`. The first gives the columns' order if it has them. With
+    `settings.missing`, the columns of the other files follow. The columns of an empty file need not match the others'.
+    If no file is readable, raise the first one's error. Without files, return empty lists.
+    The second list has the columns of any of those files that are no features, as `read_feature_names` names them.
+    """
+    errors: list[tuple[DetnewtonError, DataFile]] = []
+    readable: list[tuple[FileColumns, DataFile]] = []
+    unmatched_patterns: dict[tuple[str, str], InputError] = {}
+    remaining_count = _MERGED_SCHEMA_COUNT if settings.missing else _COMPARED_SCHEMA_COUNT
+    for file, result in zip(files, _read_schemas(files, settings, remaining_count), strict=True):
+        if isinstance(result, DetnewtonError):
+            errors.append((result, file))
+        else:
+            previous = unmatched_patterns if readable else result.unmatched_patterns
+            unmatched_patterns = {key: error for key, error in previous.items() if key in result.unmatched_patterns}
+            readable.append((result, file))
+            remaining_count -= result.has_rows
+        if (remaining_count <= 0 and not unmatched_patterns) or len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
+            break
+    if errors and not readable:
+        cause, file = errors[0]
+        raise explain_error(cause, file, settings) if isinstance(cause, InputError) else cause
+    for error in unmatched_patterns.values():
+        raise error
+    schemas = [(columns, file.size) for columns, file in readable if columns.has_rows]
+
+    def count_votes(names: list[str]) -> tuple[int, int]:
+        sizes = [size for columns, size in schemas if set(columns.feature_names) == set(names)]
+        return len(sizes), sum(sizes)
+
+    name_lists = [columns.feature_names for columns, _ in schemas]
+    first_names = readable[0][0].feature_names if readable else []
+    names = max(name_lists[:_COMPARED_SCHEMA_COUNT], key=count_votes, default=first_names)
+    unselected_names = set[str]().union(*(columns.unselected_names for columns, _ in schemas))
+    return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names)
+
+
+def _read_schemas(
+    files: Sequence[DataFile], settings: DataSettings, batch_size: int
+) -> Iterator[FileColumns | DetnewtonError]:
+    """The requests for a batch of remote files overlap. `batch_size` is that of the first batch."""
+
+    def read_schema(file: DataFile) -> FileColumns | DetnewtonError:
+        try:
+            return read_feature_names(file, settings)
+        except DetnewtonError as error:
+            return error
+
+    while batch := files[:batch_size]:
+        yield from (
+            map(read_schema, batch) if batch[0].is_local else list(map_in_threads(read_schema, batch, len(batch)))
+        )
+        files, batch_size = files[batch_size:], min(2 * batch_size, _MERGED_SCHEMA_COUNT)

@@ -1,0 +1,666 @@
+"""Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
+
+import dataclasses
+import heapq
+import itertools
+import math
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+from typing import NamedTuple, Protocol
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import xxhash
+
+from detnewton.datasets.fingerprint import read_missing_pages
+from detnewton.datasets.listing import measure_split
+from detnewton.datasets.snapshots import DataFile
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
+from detnewton.formats.splits import Split, SplitSize, sum_sizes
+from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, ColumnPlan, Segment
+from detnewton.loading.corrections import compute_corrections, select_readable_corrections
+from detnewton.loading.encoding_advice import explain_error
+from detnewton.loading.holdout import select_key_columns
+from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
+from detnewton.loading.id_pages import is_flat_id_type
+from detnewton.model.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
+from detnewton.model.scoring import fold_column_name
+from detnewton.numerics.limits import count_row_bytes
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.corrections import Correction
+from detnewton.objective.id_fields import divide_columns
+from detnewton.readers.arrow.batches import BatchSizes, measure_batch_bytes
+from detnewton.readers.columns import (
+    check_columns,
+    check_filter_columns,
+    check_id_columns,
+    get_role_columns,
+    match_columns,
+    narrow_settings,
+    select_features,
+)
+from detnewton.readers.encoded_columns import encode_span
+from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.id_columns import count_list_entries
+from detnewton.readers.names import FileFormat, get_codec
+from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
+from detnewton.readers.parquet.pages import may_have_large_pages
+from detnewton.readers.roles import RoleReader
+from detnewton.readers.row_ranges import read_split_spans, slice_span
+from detnewton.readers.stores.direct_io import bypass_page_cache
+from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
+from detnewton.readers.table_file import MAX_SPAN_BYTES, SPAN_BYTES
+from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table
+from detnewton.row_filter.tree import list_filter_columns
+
+PARSER_SHARE = 0.25
+"""Of the memory limit, for all CSV, Arrow and remote files that are being read."""
+_PARSER_RATIO = 8
+"""The memory that parsing a small file takes, as a multiple of its size."""
+_COMPRESSED_CSV_RATIO = 1024
+"""Such a file does not state its decompressed size, so this is about the largest ratio of gzip."""
+_SPAN_DIVISOR = 6
+"""Two spans are referenced at once, and the heaps of the parser threads hold about twice as much again."""
+_MIN_SPAN_BYTES = 8 * 2**20
+_PACKED_ROW_COUNT = 32_768
+_MIN_PACKED_COLUMN_COUNT, _MAX_PACKED_COLUMN_COUNT = 2**11, 2**14
+"""Of all files of a chunk. An open Parquet file takes 4 KB for each column, and a load references two chunks' files."""
+_PACKED_COLUMN_BYTES = 2**16
+"""Of a chunk's maximum size for each such column, so that the open files take an eighth of that size."""
+_PARSER_BYTES = 160 * 2**20
+"""The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
+_PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
+"""The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
+_REMOTE_FILE_COUNT = 16
+"""The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
+_RECEIVING_SHARE = 0.9
+"""Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
+_FACTORIZED_CELL_BYTES = 128
+"""While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
+_TEXT_CELL_BYTES = 4
+_PROBED_FILE_BYTES = 2**20
+_MAX_PARTIAL_PAGE_COUNT = 16
+_MAX_BATCH_SHARE = 0.625
+"""Of the memory limit, for the Arrow batches that one read holds."""
+_MAX_EXEMPT_BATCH_SHARE = 0.75
+"""Reserved instead for batches that are admitted only because of `BatchSizes.exempt_byte_count`."""
+_MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
+"""Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
+_EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
+_FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
+_MAX_PLAN_COUNT = 256
+"""For one schema: those of every concurrent retrain."""
+_SIZE_FIELDS = "row_byte_count", "buffer_row_byte_count", "list_names"
+_PLAN_LOCK = threading.Lock()
+"""Loads start together, and each would otherwise miss the cache of `plan_columns`."""
+
+
+class Verification(Protocol):
+    """Hashes the bytes that the loads of one split read. A method that verifies raises a `DetnewtonError`."""
+
+    digest: int
+    """Of the expected fingerprints, or 0 if none is expected yet."""
+
+    @property
+    def is_passed(self) -> bool:
+        """Whether `verify_reads` has succeeded for `digest` since the last `start_reading`."""
+
+    def adopt_expectation(self, other: "Verification") -> None:
+        """Expect what `other` expects. This does not block."""
+
+    def start_reading(self, files: tuple[DataFile, ...]) -> tuple[DataFile, ...]:
+        """Return equal files whose reads are hashed."""
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        """Verify every byte that was read from those files. This reads the rest of the blocks that they belong to."""
+
+    def verify_whole_files(self) -> None:
+        """Verify the files by a separate read, whose result is cached."""
+
+
+class SplitSource(NamedTuple):
+    split: Split
+    files: tuple[DataFile, ...]
+    """One for each of `split.files`."""
+    snapshot: str
+    age: int
+    is_speculative: bool
+    verification: Verification | None = None
+    corrections: tuple[Correction, ...] = ()
+
+    def check_unchanged(self) -> None:
+        """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
+        for file in self.files:
+            with translate_read_errors(f"file {file.path}"):
+                file.check_unchanged()
+
+    def count_reads(self, count_bytes: Callable[[int], None]) -> "SplitSource":
+        return self._replace(files=tuple(file.count_reads(count_bytes) for file in self.files))
+
+    def start_reading(self) -> "SplitSource":
+        """Return the source to decode. No result may be used until its `verify_reads` has returned."""
+        if self.files[0].is_local:
+            self.check_unchanged()
+        return self._replace(files=self.verification.start_reading(self.files)) if self.verification else self
+
+    def verify_reads(self, report_progress: Callable[[], None]) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_reads(report_progress)
+
+    def verify_whole_files(self) -> None:
+        self.check_unchanged()
+        if self.verification:
+            self.verification.verify_whole_files()
+
+    def attribute_failure(self, error: Exception, size: SplitSize) -> tuple[Exception, SplitSize]:
+        """Return `error` and `size`, unless they may be those of other files than the expected ones."""
+        if self.verification and not isinstance(error, InputError):
+            return error, SplitSize()
+        try:
+            self.verify_whole_files()
+        except DetnewtonError as cause:
+            return cause.with_traceback(None) if isinstance(error, InputError) else error, SplitSize()
+        return error, size
+
+    @property
+    def response_byte_count(self) -> int:
+        """A bound on the responses of an object store that a load keeps between chunks."""
+        return 0 if self.files[0].is_local else min(math.ceil(self.split.byte_count), READ_AHEAD_BYTES)
+
+
+def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
+    """Return the memory that reading takes between chunks: CSV and Arrow rows are parsed before they are counted."""
+    files = (file for file in source.files if not file.is_splittable)
+    byte_count = sum(file.size * (_COMPRESSED_CSV_RATIO if get_codec(file.path) else _PARSER_RATIO) for file in files)
+    return source.response_byte_count + min(byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+
+
+def choose_span_bytes(byte_count: int) -> int:
+    """Return the size of the CSV and Arrow spans of a read whose chunks or buffers may take `byte_count`."""
+    return min(max(byte_count // _SPAN_DIVISOR, _MIN_SPAN_BYTES), MAX_SPAN_BYTES)
+
+
+def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
+    """Return the memory that profiling takes. Of a Parquet file, it decodes whole columns of a row group."""
+    return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
+
+
+def check_batch_bytes(
+    source: SplitSource,
+    memory_limit: int,
+    categorical_names: Sequence[str],
+    report_progress: Callable[[], None] = lambda: None,
+    matrix_byte_count: int = 0,
+    numeric_names: Sequence[str] = (),
+    min_required_limit: int = 0,
+) -> int:
+    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large.
+
+    `matrix_byte_count` of `memory_limit` cannot be reserved for them. It is an upper estimate, so it causes no refusal.
+    The error names a limit that suffices for all of the split's files, and is at least `min_required_limit`.
+    """
+
+    def measure_file(file: DataFile) -> BatchSizes:
+        if file.is_splittable:
+            names = numeric_names if _is_measurable(file) else ()
+            return _measure_file_pages(file, source.split, categorical_names, names, report_progress)
+        return _measure_file_batches(file, report_progress)
+
+    sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
+    # Parquet needs no parser, so a page may also take that part of the process's overhead.
+    required_limits = [
+        math.ceil(
+            (size.peak_byte_count - size.exempt_byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE
+        )
+        * (size.peak_byte_count > _PARSER_BYTES)
+        for file, size in zip(source.files, sizes, strict=True)
+    ]
+    if required_limits[index := int(np.argmax(required_limits))] > memory_limit:
+        source.verify_whole_files()
+        file, required_memory_limit = source.files[index], max(required_limits[index], min_required_limit)
+        unit = "pages" if file.is_splittable else "batches"
+        subject = "the pages of its columns" if file.is_splittable else "its record batches"
+        raise MemoryLimitError(
+            f"file {file.path}: {subject} need {sizes[index].peak_byte_count / 1e6:.0f} MB at once, which is too much "
+            f"for memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
+            f"{math.ceil(required_memory_limit / 1e6)}MB",
+            required_memory_limit,
+        )
+    max_byte_count = max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES)
+    needs_exemption = any(size.exempt_byte_count and size.peak_byte_count > max_byte_count for size in sizes)
+    memory_limit -= matrix_byte_count
+    # The first batch of a packed file is read while the last one of the previous file is referenced.
+    byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
+    total_byte_count = sum(size.total_byte_count for size in sizes)
+    if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
+        byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
+    return min(byte_count, int((_MAX_EXEMPT_BATCH_SHARE if needs_exemption else _MAX_BATCH_SHARE) * memory_limit))
+
+
+def _is_measurable(file: DataFile) -> bool:
+    return file.is_local or len(file.head) == file.size or file.size > _MEASURED_REMOTE_FILE_BYTES
+
+
+def _choose_file_thread_count(source: SplitSource) -> int:
+    return 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
+
+
+def _measure_file_pages(
+    file: DataFile,
+    split: Split,
+    categorical_names: Sequence[str],
+    numeric_names: Sequence[str],
+    report_progress: Callable[[], None],
+) -> BatchSizes:
+    """Columns with large pages are decoded one at a time. Return zeros for invalid content."""
+    byte_counts = [0]
+    if categorical_names or numeric_names:
+        with suppress(InputError), translate_read_errors(f"file {file.path}"):
+            if not may_have_large_pages((tail := read_tail(file))[-measure_footer(file, tail) :]):
+                report_progress()
+                return BatchSizes()
+            table = open_stored_table(msgspec.structs.replace(file, tail=tail), DETECTED_DIALECT)
+            vector_names = {name.rpartition("[")[0] for name in (*categorical_names, *numeric_names) if "[" in name}
+            text_names, other_names = (
+                set(map(table.resolve_name, names)).intersection(table.schema.names)
+                for names in (categorical_names, [*numeric_names, *vector_names])
+            )
+            if spans := [span.pages for span in read_split_spans(table, [], split) if span.pages]:
+                layout, row_groups = spans[0].layout, [index for pages in spans for index in pages.row_groups]
+                byte_counts.append(layout.measure_numeric_pages(row_groups, other_names - text_names, report_progress))
+                byte_counts += (layout.measure_text_pages(row_groups, name, report_progress) for name in text_names)
+        report_progress()
+    return BatchSizes(max(byte_counts))
+
+
+def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
+    """Return zeros for invalid content, whose cause the reader reports."""
+    if file.format is FileFormat.ARROW and _is_measurable(file):
+        with suppress(InputError), translate_read_errors(f"file {file.path}"), file.open_metadata_input() as stream:
+            return measure_batch_bytes(stream, report_progress, None if file.is_local else file.open_ranges)
+    return BatchSizes()
+
+
+class FileColumns(NamedTuple):
+    feature_names: list[str]
+    """In file order."""
+    has_rows: bool
+    """False only if the file is known to have none."""
+    unselected_names: set[str]
+    """As `fold_column_name` names them."""
+    unmatched_patterns: dict[tuple[str, str], InputError]
+    """See `narrow_settings`."""
+
+
+def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
+    with translate_read_errors(f"file {file.path}"):
+        file = file.buffer_ends() if file.format is FileFormat.ARROW else file
+        table = open_table(file, settings)
+    with translate_read_errors(f"file {table.path}"):
+        settings, unmatched_patterns = narrow_settings(table, settings)
+        names = select_features(table, settings)
+        is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
+        unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
+        has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
+        return FileColumns(names, has_rows, unselected_names, unmatched_patterns)
+
+
+@dataclass(eq=False)
+class ChunkLayout:
+    """Fixes the boundaries of a split's chunks, whichever models a later read serves. The first read fills it."""
+
+    max_byte_count: int = 0
+    feature_count: int = 0
+    plans: dict[int, ColumnPlan] = dataclasses.field(default_factory=dict)
+    """By file: the plan by whose sizes it is divided."""
+
+
+class FilePlan(NamedTuple):
+    columns: ColumnPlan
+    corrections: tuple[Correction, ...]
+    names: list[str]
+    """Of all columns that are read."""
+
+
+def get_dense_encoding(settings: DataSettings, encoding: Encoding | None) -> Encoding | None:
+    """Return what decides the features' values beside their names."""
+    return msgspec.structs.replace(encoding, id_fields=()) if encoding and settings.needs_encoding else None
+
+
+class SplitReader:
+    """Reads one split, with its columns in the order of `feature_names`.
+
+    An absent column is missing in every row if the settings allow that. Otherwise it is invalid in the newest snapshot,
+    and `SplitRows.absent_column` reports it in an older one. Only an older snapshot may have other features.
+
+    The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
+    """
+
+    def __init__(
+        self,
+        source: SplitSource,
+        settings: DataSettings,
+        feature_names: Sequence[str],
+        encoding: Encoding | None = None,
+        *,
+        is_direct: bool = False,
+        decode_semaphore: AbstractContextManager[object] | None = None,
+        dictionaries: SnapshotDictionaries | None = None,
+        layout: ChunkLayout | None = None,
+    ) -> None:
+        """`is_direct` lets large files bypass the page cache.
+
+        `decode_semaphore` limits how many received chunks are decoded at once, so that they reuse one another's
+        buffers. A chunk that still waits for the store does not hold it.
+        """
+        self._decode_semaphore = decode_semaphore or nullcontext()
+        self._dictionaries = dictionaries or SnapshotDictionaries()
+        self.source, self.settings, self.encoding = source, settings, encoding
+        self.feature_names = tuple(feature_names)
+        self._is_direct = is_direct
+        self._layout = layout or ChunkLayout()
+        self.estimated_row_count = 1
+        self.has_large_pages = False
+        """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
+        self.has_exact_features = True
+        """Whether the rows that were read so far are also valid as part of the newest snapshot."""
+
+    def read_chunks(self, max_byte_count: int) -> Iterator[Chunk]:
+        """Yield the chunks in order. A row group above `max_byte_count` is divided among several."""
+        first_row, self._layout.feature_count = None, self._layout.feature_count or len(self.feature_names)
+        for segments in self._group_segments(max_byte_count):
+            first_row = segments[0].span.first_row if first_row is None else first_row
+            yield (chunk := Chunk(first_row, segments))
+            first_row += chunk.row_count
+            for file in self.source.files:  # The fragments beside unselected columns would grow with the split.
+                if file.is_local and file.is_splittable and (hashes := file.observer.page_hashes):
+                    read_missing_pages(
+                        file, hashes, hashes.list_partial_pages()[_MAX_PARTIAL_PAGE_COUNT:], lambda: None
+                    )
+
+    def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
+        column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
+        column_count = min(column_count, _MAX_PACKED_COLUMN_COUNT)
+        max_count = 1 if len(self.source.files) == 1 else column_count // (32 + self._layout.feature_count)
+        max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
+        group: list[Segment] = []
+        row_count = byte_count = 0
+        for segment in self._read_segments(max_byte_count):
+            is_too_large = byte_count + segment.peak_byte_count > max_byte_count
+            if group and (is_too_large or (segment.is_continued and not group[-1].is_continued)):
+                yield group
+                group, row_count, byte_count = [], 0, 0
+            group.append(segment)
+            row_count, byte_count = row_count + segment.span.row_count, byte_count + segment.peak_byte_count
+            held_byte_count = sum(item.span.held_byte_count for item in group)
+            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count or held_byte_count >= max_held_bytes:
+                yield group
+                group, row_count, byte_count = [], 0, 0
+        if group:
+            yield group
+
+    def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
+        file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
+        with translate_read_errors(f"file {file.path}"):
+            return open_table(file, self.settings, max_span_bytes=max_span_bytes)
+
+    def plan_file(self, file_index: int, schema: "Schema") -> FilePlan:
+        plan = plan_columns(schema, self.settings, self.feature_names, self.encoding)
+        corrections = _select_corrections(schema, self.source.corrections)
+        names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
+        return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
+
+    def _has_holdout(self) -> bool:
+        return self.settings.holdout_fraction > 0
+
+    def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
+        split, row_count, byte_count = self.source.split, 0, 0
+        thread_count = _choose_file_thread_count(self.source)
+        files = map_in_threads(_fetch_schema, self.source.files, thread_count)
+        has_vectors = any(name.endswith("]") for name in self.feature_names)  # Their lengths take another request.
+        open_file = partial(self._open_table, choose_span_bytes(max_byte_count))
+        tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
+        for file_index, (entry, file, table) in enumerate(zip(split.files, self.source.files, tables, strict=True)):
+            with translate_read_errors(f"file {table.path}"):
+                try:
+                    plan, corrections, names = self.plan_file(file_index, Schema(table))
+                except InputError:
+                    if is_empty_file(file):
+                        continue
+                    raise
+                # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
+                name = entry.path if table.path == file.path else ""
+                roles, seed = RoleReader(self.settings), xxhash.xxh3_64_intdigest(name.encode())
+                if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
+                    plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
+                    names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
+                key_names = select_key_columns(table) if file.metadata and self._has_holdout() else ()
+                spans = read_split_spans(table, list(dict.fromkeys([*names, *key_names])), split)
+                if file.is_splittable:
+                    spans = iter(listed_spans := list(spans))
+                    row_count += sum(span.row_count for span in listed_spans)
+                else:
+                    row_count += file.size // (_TEXT_CELL_BYTES * len(table.schema))
+                byte_count += file.size
+                self.estimated_row_count = round(row_count * max(split.byte_count / (byte_count or 1), 1)) or 1
+                for span in spans:
+                    if plan.mismatch is not None and self.source.age == 0:
+                        raise InputError(plan.mismatch)
+                    self.has_exact_features &= plan.mismatch is None
+                    segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
+                    segment = replace(segment, file_index=file_index, holdout_columns=key_names)
+                    if plan.list_names:
+                        segment = replace(
+                            segment, list_length=count_list_entries(span, plan.list_names) / span.row_count
+                        )
+                    count = math.ceil(segment.peak_byte_count / max_byte_count)
+                    bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
+                    for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
+                        is_continued = part.first_row + part.row_count < segment.rows.stop
+                        yield replace(segment, span=part, corrections=corrections, is_continued=is_continued)
+
+    def load_chunk(
+        self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
+    ) -> tuple[SplitRows, ChunkSummary]:
+        """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
+        with self._receive_chunk(chunk, memory, report_progress) as decoding_share:
+            field_count = len(self.encoding.id_fields or ()) if self.encoding else 0
+            id_share = field_count and decoding_share * field_count / (field_count + len(self.feature_names))
+            roles = self.read_roles(chunk, thread_count, lambda share: report_progress(id_share * share))
+            loader = ChunkLoader(self._encode_chunk(roles.chunk, self.encoding), roles.arrays, memory)
+            stored = loader.load_columns(
+                thread_count,
+                lambda share: report_progress((decoding_share - id_share) * share),
+                get_dense_encoding(self.settings, self.encoding),
+            )
+            rows = SplitRows([stored.block], len(self.feature_names), stored)
+            rows.set_moments(loader.builder)
+            return self.complete_rows(roles, rows, stored.hashes)
+
+    @contextmanager
+    def _receive_chunk(
+        self, chunk: Chunk, memory: TileMemory, report_progress: Callable[[float], None]
+    ) -> Iterator[float]:
+        """Yield the share of the progress that is left to decoding."""
+        received_share = 0.0
+        for share in chunk.receive_bytes(memory):
+            received_share += share
+            report_progress(_RECEIVING_SHARE * share)
+        with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
+            yield 1 - _RECEIVING_SHARE * received_share
+
+    def _encode_chunk(self, chunk: Chunk, encoding: Encoding | None) -> Chunk:
+        lock = threading.Lock() if self.has_large_pages else None
+        segments = [replace(item, span=encode_span(item.span, encoding, lock)) for item in chunk.segments]
+        return replace(chunk, segments=segments)
+
+    def read_roles(self, chunk: Chunk, thread_count: int, report_progress: Callable[[float], None]) -> ChunkRoles:
+        """`report_progress` receives shares of the id fields."""
+        if row_filter := self.settings.row_filter:
+            chunk = replace(chunk, segments=[segment.select_rows(row_filter) for segment in chunk.segments])
+        roles = ChunkRoles(chunk)
+        if id_fields := self.encoding and self.encoding.id_fields:
+            thread_count = 1 if self.has_large_pages else thread_count
+            roles.id_blocks, roles.id_hashes = load_id_blocks(
+                chunk, id_fields, self.source.snapshot, self._dictionaries, thread_count, report_progress
+            )
+        return roles
+
+    def complete_rows(self, roles: ChunkRoles, rows: SplitRows, hashes: np.ndarray) -> tuple[SplitRows, ChunkSummary]:
+        summary = roles.complete_rows(rows, hashes)
+        if self.source.corrections:
+            rows.set_corrections(np.concatenate(list(map(compute_corrections, roles.chunk.segments))))
+        return rows, summary
+
+    def explain_error(self, error: Exception) -> Exception:
+        """Return `error` with the options that would make its file valid, if there are any."""
+        if not isinstance(error, InputError):
+            return error
+        files = self.source.files
+        file = next((file for file in files if str(error).startswith(f"file {file.path}: ")), files[0])
+        names = group_feature_names(self.feature_names, self.encoding)
+        return explain_error(error, file, self.settings, self.source.split, names)
+
+    def measure_size(self) -> SplitSize:
+        return sum_sizes([measure_split(file, self.source.split, self.settings) for file in self.source.files])
+
+
+def _fetch_schema(file: DataFile) -> DataFile:
+    """Return an equivalent file whose schema can be read without a request."""
+    with translate_read_errors(f"file {file.path}"):
+        has_footer = file.is_splittable and not file.is_local
+        return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()
+
+
+class Schema:
+    """A cache key that is equal for files with the same columns."""
+
+    def __init__(self, table: TableFile) -> None:
+        self.table = table
+        self._key = (
+            table.schema.serialize().to_pybytes(),
+            table.is_text,
+            tuple(table.vector_types),
+            *table.sparse_lengths.items(),
+        )
+
+    def __hash__(self) -> int:
+        return hash(self._key)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Schema) and self._key == other._key
+
+
+@lru_cache(maxsize=8)
+def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
+    return select_readable_corrections(schema.table, corrections)
+
+
+def plan_columns(
+    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
+) -> ColumnPlan:
+    with _PLAN_LOCK:
+        plans, key = _get_plan_cache(schema), (settings, feature_names, encoding)
+        if (plan := plans.get(key)) is None:
+            if len(plans) >= _MAX_PLAN_COUNT:
+                del plans[next(iter(plans))]
+            plan = plans[key] = _plan_columns(schema, *key)
+        return plan
+
+
+@lru_cache(maxsize=8)
+def _get_plan_cache(_schema: Schema) -> dict[object, ColumnPlan]:
+    return {}
+
+
+def _plan_columns(
+    schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
+) -> ColumnPlan:
+    """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
+    table = schema.table
+    check_filter_columns(table, settings.row_filter)
+    types = dict(zip(table.schema.names, table.schema.types, strict=True))
+    requested = {name: index for index, name in enumerate(feature_names)}
+    features = group_feature_names(feature_names, encoding)
+    inputs = match_columns(table, features)
+    indexes = {feature: requested[feature] for name in inputs.values() for feature in features[name]}
+    categorical_names = set(encoding.list_categorical_names() if encoding else ())
+    check_columns(
+        table,
+        [*get_role_columns(settings), *(name for name in inputs if inputs[name] not in categorical_names)],
+        [name for name in inputs if inputs[name] in categorical_names],
+    )
+    absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
+    id_fields = encoding.id_fields or () if encoding else ()
+    id_columns = list_id_columns(id_fields)
+    id_inputs = match_columns(table, [column.name for column in id_columns])
+    id_names = frozenset(
+        column.name for column in id_columns if table.resolve_name(column.name) in {*id_inputs, *table.vector_types}
+    )
+    check_id_columns(table, (column for column in id_columns if column.name in id_names))
+    segment_names = dict.fromkeys(settings.segments or (), False)
+    try:
+        for name in match_columns(table, segment_names).values():
+            check_columns(table, [], [name])
+            segment_names[name] = True
+        check_columns(table, [], list(segment_names))
+        optional_names = {*features, *(field.name for field in id_fields)} if settings.missing else set()
+        check_id_columns(table, (column for column in id_columns if column.name not in optional_names))
+        file_settings, _ = narrow_settings(table, settings)
+        dense_names, own_fields = divide_columns(select_features(table, file_settings), file_settings)
+        extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]
+        extra_names = [name for name in extra_names if name not in inputs and name not in id_inputs]
+        mismatch = None
+        if (absent_indexes and not settings.missing) or extra_names:
+            remedy = "name them in --features" if settings.missing else "add --missing indicator"
+            mismatch = (
+                "its columns differ from those of the snapshot's other files: "
+                f"missing {format_names([name for name in features if features[name][0] not in indexes])}, "
+                f"extra {format_names(extra_names)}; if only some files have these columns, --exclude them or {remedy}"
+            )
+    except InputError as error:
+        mismatch = str(error)
+    flat_names = {
+        inputs[name]: name for name in inputs if types[name] in _FLAT_TYPES and inputs[name] not in categorical_names
+    }
+    wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
+    # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
+    buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names or segment_names or id_names)
+    buffer_row_byte_count += 16 * sum(len(field.columns) > 1 for field in id_fields)
+    field_names = [
+        table.resolve_name(item.name) for field in id_fields for item in field.columns if item.name in id_names
+    ]
+    encoded_features = encoding.list_features() if encoding else []
+    return ColumnPlan(
+        feature_names=feature_names,
+        input_names=[*inputs | match_columns(table, list(filter(segment_names.get, segment_names))), *field_names],
+        segment_names=segment_names,
+        indexes=indexes,
+        absent_indexes=absent_indexes,
+        flat_names=list(map(flat_names.get, feature_names)),
+        item_sizes=np.array([8 if name in wide_names else 4 for name in feature_names]),
+        row_byte_count=count_row_bytes(len(feature_names) + len(wide_names) + len(id_fields)) + len(segment_names),
+        buffer_row_byte_count=buffer_row_byte_count,
+        mismatch=mismatch,
+        absent_values={
+            feature.name: 1.0 if feature.kind is FeatureKind.MISSING else feature.column.origin or 0.0
+            for feature in encoded_features
+        },
+        allows_missing=settings.missing is not None,
+        id_names=id_names,
+        flat_id_names={
+            name: stored_name
+            for name in id_names
+            if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
+        },
+        list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),
+    )

@@ -1,0 +1,212 @@
+"""The keys of the cells of id columns, from any container. Only Arrow's own containers need more than NumPy."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from itertools import accumulate, chain
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from detnewton.errors import CellError
+from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, canonicalize_category, format_cell
+from detnewton.model.encoder import restore_float_type
+from detnewton.model.encoding import CategoryType
+from detnewton.model.ids.keys import hash_integers, hash_texts
+
+LIST_TYPES = list, tuple, set, frozenset, np.ndarray
+_CELL_TYPES = str, bytes, set, frozenset, dict
+"""They are iterable, but are no columns."""
+_SEPARATOR = "\n"
+
+
+class KeyHasher(NamedTuple):
+    """`numerics/ids/hashing.py` has compiled equivalents."""
+
+    hash_texts: Callable[[Any, np.ndarray, np.ndarray], tuple[np.ndarray, np.ndarray]] = hash_texts
+    hash_integers: Callable[[np.ndarray], np.ndarray] = hash_integers
+
+
+NUMPY_HASHER = KeyHasher()
+
+
+class PackedTexts(NamedTuple):
+    content: Any
+    """UTF-8, in an object with the buffer protocol."""
+    text_count: int
+    bounds: np.ndarray | None = None
+    """From 0 to `len(content)`. If None, each text ends with `_SEPARATOR`."""
+
+
+@dataclass(slots=True)
+class IdCells:
+    """A column as a sequence of entries. Without `offsets`, each row is one entry."""
+
+    items: PackedTexts | np.ndarray
+    """Texts, or int64 or uint64 integers."""
+    is_valid: np.ndarray | None = None
+    """False for each null item."""
+    indices: np.ndarray | None = None
+    """Each entry's item, or -1 for a null. If None, the items are the entries."""
+    offsets: np.ndarray | None = None
+    """Row `i` has the entries from `offsets[i]` to `offsets[i + 1]`."""
+    has_numbers: bool = False
+    """Some cell was a number, so it has lost any leading zeros."""
+
+
+def convert_cells(values: Any) -> IdCells:
+    """Convert a column. Raise `CellError` for an inexact number, and `TypeError` for a type that is no id."""
+    if type(values) is list:
+        return _convert_objects(values)
+    if isinstance(values, np.ndarray):
+        return _convert_array(values)
+    if isinstance(values, _CELL_TYPES):
+        raise TypeError(f"expected a cell for each row, got one {type(values).__name__}")
+    if (arrow_values := find_arrow_array(values)) is not None:
+        return _import_arrow_converter()(arrow_values)
+    if isinstance(getattr(values, "dtype", None), np.dtype):
+        return _convert_array(np.asarray(getattr(values, "values", values)))
+    return _convert_objects(list(restore_float_type(values.tolist() if hasattr(values, "tolist") else values, values)))
+
+
+@cache
+def _import_arrow_converter() -> Callable[[Any], IdCells]:
+    """An import statement for each column would take a microsecond."""
+    from detnewton.model.ids.arrow_cells import convert_arrow_cells
+
+    return convert_arrow_cells
+
+
+def find_arrow_array(values: Any) -> Any:
+    """Return the Arrow array that holds a column of Arrow, pandas or Polars, or None."""
+    if hasattr(type(values), "dictionary_encode"):
+        return values
+    if getattr(getattr(values, "dtype", None), "storage", None) == "pyarrow":
+        return getattr(values, "array", values).__arrow_array__()
+    return values.to_arrow() if hasattr(type(values), "to_arrow") and str(values.dtype) != "Object" else None
+
+
+def _convert_array(values: np.ndarray) -> IdCells:
+    if values.ndim == 2:
+        return convert_lists(_convert_array, values.ravel(), np.arange(len(values) + 1) * values.shape[1])
+    if values.ndim != 1 or values.dtype.kind in "mMV":
+        raise TypeError(f"got an array of type {values.dtype} and shape {values.shape}")
+    if values.dtype.kind not in "iuf":
+        return _convert_objects(values.tolist())
+    return convert_numbers(np.asarray(values), None if type(values) is np.ndarray else ~np.ma.getmaskarray(values))
+
+
+def convert_numbers(values: np.ndarray, is_valid: np.ndarray | None) -> IdCells:
+    """A float must be an integer that its type represents exactly, as in a pandas column of integers with nulls."""
+    if values.dtype.kind == "f":
+        is_valid = ~np.isnan(values) if is_valid is None else is_valid & ~np.isnan(values)
+        values = np.where(is_valid, values, 0)
+        is_inexact = (values != np.rint(values)) | (np.abs(values) >= 2 ** (np.finfo(values.dtype).nmant + 1))
+        if is_inexact.any():
+            _format_cell(index := int(is_inexact.argmax()), values[index])
+    has_numbers = bool(len(values) if is_valid is None else is_valid.any())
+    integer_type = np.uint64 if values.dtype.kind == "u" else np.int64
+    return IdCells(np.ascontiguousarray(values, integer_type), is_valid, has_numbers=has_numbers)
+
+
+def convert_lists(convert_entries: Callable[[Any], IdCells], entries: Any, offsets: np.ndarray) -> IdCells:
+    try:
+        cells = convert_entries(entries)
+    except CellError as error:
+        raise CellError(int(offsets.searchsorted(error.row_index, "right")) - 1, str(error)) from None
+    if cells.offsets is not None:
+        raise TypeError("expected lists of ids, got lists of lists")
+    cells.offsets = offsets
+    return cells
+
+
+def _convert_objects(cells: list[Any]) -> IdCells:
+    with suppress(TypeError):
+        return IdCells(_pack_texts(cells))
+    types = set(map(type, cells))
+    if types == {int}:
+        with suppress(OverflowError):
+            return IdCells(np.fromiter(cells, np.int64, len(cells)), has_numbers=True)
+    if any(issubclass(cell_type, LIST_TYPES) for cell_type in types):
+        lists = [cell if isinstance(cell, LIST_TYPES) else [cell] for cell in cells]
+        offsets = np.array([0, *accumulate(map(len, lists))])
+        return convert_lists(_convert_objects, list(chain.from_iterable(lists)), offsets)
+    if types <= {str, type(None)}:
+        return IdCells(_pack_texts([cell or "" for cell in cells]))
+    texts = [cell if type(cell) is str else _format_cell(index, cell) for index, cell in enumerate(cells)]
+    has_numbers = any(text and not isinstance(cell, str | bytes) for cell, text in zip(cells, texts, strict=True))
+    return IdCells(_pack_texts(texts), has_numbers=has_numbers)
+
+
+def _format_cell(index: int, cell: Any) -> str:
+    try:
+        return _decode_text(cell) if isinstance(cell, bytes) else format_cell(cell)
+    except InexactCategoryError as error:
+        raise CellError(index, f"it holds ids, but {error}: {CAST_ADVICE}") from None
+
+
+def _decode_text(content: bytes) -> str:
+    """Binary ids, such as 16-byte UUIDs, are not text, so none of their bytes is padding."""
+    try:
+        return content.decode()
+    except UnicodeDecodeError:
+        return f"\\x{content.hex()}"
+
+
+def _pack_texts(texts: list[str]) -> PackedTexts:
+    content = (_SEPARATOR.join(texts) + _SEPARATOR).encode(errors="backslashreplace")
+    if content.count(ord(_SEPARATOR)) == len(texts):
+        return PackedTexts(content, len(texts))
+    parts = [text.encode(errors="backslashreplace") for text in texts]
+    return PackedTexts(b"".join(parts), len(texts), np.array([0, *accumulate(map(len, parts))]))
+
+
+def _join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
+    """Return the content, the starts and the stops of `PackedTexts`, of which all or none have `bounds`."""
+    content = parts[0].content if len(parts) == 1 else b"".join([part.content for part in parts])
+    if parts[0].bounds is None:
+        stops = np.flatnonzero(np.frombuffer(content, np.uint8) == ord(_SEPARATOR))
+    else:
+        stops = np.concatenate([part.bounds[1:] for part in parts], dtype=np.int64)
+        if len(parts) > 1:
+            shifts = np.array([0, *accumulate(len(part.content) for part in parts[:-1])])
+            stops += shifts.repeat([part.text_count for part in parts])
+    starts = np.zeros(len(stops), np.int64)
+    np.add(stops[:-1], int(parts[0].bounds is None), out=starts[1:])
+    return content, starts, stops
+
+
+def _compute_text_keys(parts: Sequence[PackedTexts], hasher: KeyHasher) -> np.ndarray:
+    """Python finds the identity of each distinct text that may differ from it."""
+    content, starts, stops = _join_texts(parts)
+    keys, is_irregular = hasher.hash_texts(content, starts, stops)
+    if is_irregular.any():
+        content, distinct = bytes(content), dict[bytes, int]()
+        bounds = zip(starts[is_irregular].tolist(), stops[is_irregular].tolist(), strict=True)
+        indices = [distinct.setdefault(content[start:stop], len(distinct)) for start, stop in bounds]
+        identities = [canonicalize_category(_decode_text(text), CategoryType.TEXT) for text in distinct]
+        keys[is_irregular] = hasher.hash_texts(*_join_texts([_pack_texts(identities)]))[0][indices]
+    return keys
+
+
+def compute_item_keys(columns: Sequence[IdCells], hasher: KeyHasher = NUMPY_HASHER) -> list[np.ndarray]:
+    """Return the keys of each column's `items`. Columns of one type are hashed together, which saves NumPy calls."""
+    groups: dict[object, dict[int, Any]] = {}
+    for index, column in enumerate(columns):
+        items = column.items
+        groups.setdefault(items.bounds is None if isinstance(items, PackedTexts) else items.dtype.kind, {})[index] = (
+            items
+        )
+    results = {}
+    for kind, parts in groups.items():
+        arrays, is_text, start = list(parts.values()), isinstance(kind, bool), 0
+        if is_text:
+            keys = _compute_text_keys(arrays, hasher)
+        else:
+            keys = hasher.hash_integers(np.concatenate(arrays) if len(arrays) > 1 else arrays[0])
+        for index, part in parts.items():
+            results[index] = keys[start : (start := start + (part.text_count if is_text else len(part)))]
+            if (is_valid := columns[index].is_valid) is not None:
+                results[index] *= is_valid
+    return [results[index] for index in range(len(columns))]

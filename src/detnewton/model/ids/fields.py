@@ -1,0 +1,80 @@
+"""The entries of each kind of id field, from the keys or the numbers of its columns."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from detnewton.errors import CellError
+from detnewton.model.encoding import IdColumn
+from detnewton.model.ids.cells import IdCells, convert_cells
+from detnewton.model.ids.keys import cross_keys, hash_integers
+
+
+class FieldEntries(NamedTuple):
+    """The ids of consecutive rows. `offsets` and `values` are those of `IdBlock`."""
+
+    keys: np.ndarray
+    offsets: np.ndarray | None = None
+    values: np.ndarray | None = None
+
+    @property
+    def row_count(self) -> int:
+        return len(self.keys) if self.offsets is None else len(self.offsets) - 1
+
+    def get_offsets(self) -> np.ndarray:
+        return np.arange(len(self.keys) + 1) if self.offsets is None else self.offsets
+
+    def find_row_indices(self) -> np.ndarray:
+        return np.arange(self.row_count).repeat(np.diff(self.get_offsets()))
+
+
+def expand_items(cells: IdCells, item_values: np.ndarray) -> np.ndarray:
+    """Return the key or the slot of each entry, from that of each item. Both are 0 for a null."""
+    return (
+        item_values if cells.indices is None else np.append(item_values, item_values.dtype.type(0)).take(cells.indices)
+    )
+
+
+def find_buckets(values: np.ndarray, edges: Sequence[float]) -> FieldEntries:
+    """The id of a number is the count of the `edges` that do not exceed it. NaN is missing."""
+    if (is_infinite := np.isinf(values)).any():
+        raise CellError(int(is_infinite.argmax()), "a value must be finite")
+    keys = hash_integers(np.arange(len(edges) + 1)).take(np.array(edges, np.float64).searchsorted(values, "right"))
+    return FieldEntries(keys * ~np.isnan(values))
+
+
+def cross_entries(left: FieldEntries, right: FieldEntries) -> FieldEntries:
+    """Return every pair of a row's entries."""
+    if left.offsets is None and right.offsets is None:
+        return FieldEntries(cross_keys(left.keys, right.keys))
+    left_offsets, right_offsets = left.get_offsets(), right.get_offsets()
+    counts = np.diff(left_offsets) * (right_counts := np.diff(right_offsets))
+    offsets, rows = np.append(0, counts.cumsum()), np.arange(len(counts)).repeat(counts)
+    left_indices, right_indices = np.divmod(np.arange(len(rows)) - offsets[rows], right_counts[rows])
+    keys = cross_keys(left.keys[left_offsets[rows] + left_indices], right.keys[right_offsets[rows] + right_indices])
+    return FieldEntries(keys, offsets)
+
+
+def join_entries(parts: Sequence[FieldEntries]) -> FieldEntries:
+    if len(parts) == 1:
+        return parts[0]
+    keys = np.concatenate([part.keys for part in parts])
+    if all(part.offsets is None for part in parts):
+        return FieldEntries(keys)
+    offsets = np.concatenate([[0], *(np.diff(part.get_offsets()) for part in parts)]).cumsum()
+    if all(part.values is None for part in parts):
+        return FieldEntries(keys, offsets)
+    values = [np.ones(len(part.keys), np.float32) if part.values is None else part.values for part in parts]
+    return FieldEntries(keys, offsets, np.concatenate(values))
+
+
+def convert_id_column(column: IdColumn, values: Any) -> IdCells | FieldEntries:
+    """Return the entries, or the cells if those are still to be hashed."""
+    if column.edges is not None:
+        return find_buckets(values, column.edges)
+    if column.vector_length:
+        from detnewton.model.ids.sparse_vectors import convert_vectors
+
+        return convert_vectors(values, column.vector_length)
+    return convert_cells(values)

@@ -1,0 +1,1 @@
+"""Finding and listing the snapshots that retrains read."""

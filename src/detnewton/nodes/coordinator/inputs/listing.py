@@ -1,0 +1,246 @@
+"""Lists the window of a request without blocking the event loop, and identifies its files."""
+
+import asyncio
+import math
+import os
+import time
+from collections.abc import Iterable, Mapping
+from functools import partial
+
+from msgspec.structs import replace
+
+from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.config.deployment import DeploymentConfig, reserve_columns
+from detnewton.control.snapshots import find_verdict
+from detnewton.control.state import Attempt, ClusterState, FileSet, ModelRecord, Retrain, TrainingRequest
+from detnewton.datasets.listing import DataLocation
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import RetrainSpec
+from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
+from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
+from detnewton.nodes.coordinator.inputs.snapshots import (
+    IncompleteSnapshotError,
+    Snapshot,
+    SnapshotInspector,
+    create_location,
+)
+from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot, read_stored_round, restore_snapshots
+from detnewton.nodes.coordinator.inputs.window import CatalogCache, WindowListing, list_window, select_snapshot_ages
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.stores.locations import resolve_uri
+from detnewton.storage.log.version_log import VersionLog
+from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
+
+MAX_CAUSE_LENGTH = 500
+REUSE_SECONDS = 1.0
+"""An attempt that starts reuses a listing that is younger than this."""
+SLOW_LISTING_SECONDS = 5.0
+"""A listing that takes longer delays its retrain, which then yields to a queued one."""
+LISTING_TIMEOUT_SECONDS = 120.0
+"""A listing that takes longer is abandoned. `ListingDurations` extends both limits for a large window."""
+
+
+def build_spec(request: TrainingRequest) -> RetrainSpec:
+    return RetrainSpec(
+        snapshot=request.snapshot.name,
+        manifest=request.manifest,
+        settings=request.settings,
+        model=request.model,
+        publish=request.publish,
+        snapshot_pattern=request.pattern,
+        logical_time=request.snapshot.time.value if request.snapshot.time else None,
+    )
+
+
+def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
+    settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
+    ages = select_snapshot_ages(listing.ages, settings.half_life)
+    implied = sorted(set(settings.reserved_columns or ()).difference(retrain.request.settings.reserved_columns or ()))
+    spec = replace(
+        build_spec(retrain.request),
+        suspended_sites=listing.spec.suspended_sites,
+        table_version=listing.spec.table_version,
+    )
+    return replace(spec, settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
+
+
+def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResult] = {}) -> FileSet:
+    """Return the files of `listing`, without the older snapshots in `verdicts`."""
+    settings, newest = listing.spec.settings, listing.snapshots[0]
+    catalogs = {age: item.catalog for age, item in zip(listing.ages, listing.snapshots, strict=True)}
+    catalogs = {age: catalog for age, catalog in catalogs.items() if catalog.snapshot not in verdicts}
+    contents = [
+        (catalog.digest, [] if catalog.table_version else sorted(catalog.change_digests.items()))
+        for catalog in catalogs.values()
+    ]
+    causes = listing.skipped_snapshots | {name: verdict.cause for name, verdict in verdicts.items()}
+    site_digests = newest.catalog.site_digests
+    return FileSet(
+        snapshot_key=compute_snapshot_key(newest.catalog, settings),
+        digest=compute_digest(encode_value((contents, select_snapshot_ages(list(catalogs), settings.half_life))))[:32],
+        file_count=len(newest.files.entries),
+        window_keys={
+            name: compute_snapshot_key(snapshot.catalog, settings)
+            for name, snapshot in listing.reusable_snapshots.items()
+            if name != newest.catalog.snapshot
+        },
+        skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in causes.items()},
+        suspended_sites=listing.spec.suspended_sites,
+        site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
+        table_version=listing.spec.table_version,
+    )
+
+
+class WindowLister:
+    """One leader term's listings."""
+
+    def __init__(self, config: DeploymentConfig, log: VersionLog, delegator: ListingDelegator) -> None:
+        self.durations = ListingDurations()
+        self._config = config
+        self._pending_count, self._failure_time = 0, -math.inf
+        self._submissions: dict[bytes, asyncio.Future[WindowListing | None]] = {}
+        """By encoded request: the listings of `list_new_request` in progress."""
+        self._log = log
+        self._delegator = delegator
+        self._catalogs = CatalogCache()
+        self._restored: dict[tuple[str, str, str | None, tuple[str, ...]], dict[str, RestoredSnapshot]] = {}
+        """By model, marker, weight column and suspended sites. Each is emptied when a retrain takes its tables."""
+        self._last_listings: dict[str, tuple[TrainingRequest, Mapping[str, ValidationResult], WindowListing]] = {}
+        """By model."""
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether a listing has not returned yet, or one has failed recently."""
+        return self._pending_count > 0 or time.monotonic() < self._failure_time + SLOW_LISTING_SECONDS
+
+    def get_recent_listing(self, retrain: Retrain) -> WindowListing | None:
+        last = self._last_listings.get(retrain.request.model)
+        if last is None or last[:2] != (retrain.request, retrain.attempt.verdicts):
+            return None
+        listing = last[2]
+        return listing if time.monotonic() - listing.finished_at < REUSE_SECONDS else None
+
+    def take_restored_snapshots(self, model: str) -> list[RestoredSnapshot]:
+        keys = [key for key in self._restored if key[0] == model]
+        snapshots = [snapshot for key in keys for snapshot in self._restored[key].values()]
+        self._restored |= {key: {} for key in keys}
+        return snapshots
+
+    async def list_new_request(self, state: ClusterState, request: TrainingRequest) -> WindowListing:
+        """A client repeats a request whose listing outlasts its timeout. Both use that listing, unless it fails."""
+        if (pending := self._submissions.get(key := encode_value(request))) is not None:
+            return await asyncio.shield(pending) or await self.list_files(state, request, trusts_cache=True)
+        listing, self._submissions[key] = None, asyncio.Future()
+        try:
+            listing = await self.list_files(state, request, trusts_cache=True)
+        finally:
+            self._submissions.pop(key).set_result(listing)
+        return listing
+
+    async def list_files(
+        self,
+        state: ClusterState,
+        request: TrainingRequest,
+        attempt: Attempt | None = None,
+        *,
+        trusts_cache: bool,
+        table_version: str | None = None,
+    ) -> WindowListing:
+        """Return the current window, or raise `DataUnavailableError` or `InputError`.
+
+        The verdicts of `attempt` apply while its newest snapshot is unchanged.
+        """
+        verdicts = attempt.verdicts if attempt else {}
+        retrain = state.retrains.get(request.compute_id())
+        # Workers answer only under an assignment.
+        files = (
+            retrain.attempt.files if retrain and (attempt or retrain.attempt.state is RetrainState.RUNNING) else None
+        )
+        known_names = [request.snapshot.name, *files.window_keys] if files else []
+        errors = []
+        for marker in [request.settings.label_marker] if request.settings.label_marker else request.markers:
+            try:
+                listing = await self._list_window(
+                    state, request, verdicts, known_names, marker, trusts_cache, table_version
+                )
+                break
+            except IncompleteSnapshotError as error:
+                errors.append(error)
+        else:
+            raise errors[0]
+        key = compute_snapshot_key(listing.snapshots[0].catalog, request.settings)
+        if verdicts and attempt and attempt.files and key != attempt.files.snapshot_key:
+            return await self.list_files(state, request, trusts_cache=trusts_cache)
+        self._last_listings[request.model] = request, verdicts, listing
+        return listing
+
+    async def _list_window(
+        self,
+        state: ClusterState,
+        request: TrainingRequest,
+        verdicts: Mapping[str, ValidationResult],
+        known_names: Iterable[str],
+        marker: str,
+        trusts_cache: bool,
+        table_version: str | None,
+    ) -> WindowListing:
+        config, spec = self._config.snapshots, replace(build_spec(request), suspended_sites=state.suspended_sites)
+        model = ModelRecord() if config.independent_windows else state.get_model(request.model)
+        overrides = (item.schedule.override for item in state.models.values())
+        markers = self._config.list_markers() | {override.marker for override in overrides if override}
+        judge = partial(find_verdict, model, verdicts, spec.settings)
+        cached = self._catalogs.get_snapshots(spec, marker)
+        timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
+        listing: WindowListing
+        has_failed = True
+        self._pending_count += 1
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                if spec.settings.window > 1 and config.has_root and not config.trust_listing:
+                    cached = await self._restore_snapshots(request, marker, markers, spec.suspended_sites) | cached
+                location = create_location(config, (markers | {marker}) - {""}, spec.suspended_sites)
+                checked = [] if trusts_cache else [cached[name] for name in known_names if name in cached]
+                try:
+                    async with self._delegator.check_snapshots(location, checked) as has_same_files:
+                        arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
+                        list_files = partial(list_window, *arguments, table_version, request.files)
+                        listing = await run_in_daemon_thread(
+                            self.durations.measure_listing, spec, trusts_cache, list_files
+                        )
+                except IncompleteSnapshotError as error:
+                    if path := await run_in_daemon_thread(_find_absent_root, location):
+                        raise type(error)(f"the data root {path} does not exist on the leading replica") from error
+                    raise
+        except TimeoutError:
+            raise DataUnavailableError(f"its listing has not returned within {timeout_seconds:.0f} s") from None
+        else:
+            has_failed = False
+        finally:
+            self._pending_count -= 1
+            self._failure_time = time.monotonic() if has_failed else self._failure_time
+        self._catalogs.add_listing(listing, marker)
+        return listing
+
+    async def _restore_snapshots(
+        self, request: TrainingRequest, marker: str, markers: frozenset[str], suspended_sites: tuple[str, ...]
+    ) -> dict[str, Snapshot]:
+        if (key := (request.model, marker, request.settings.weight, suspended_sites)) not in self._restored:
+            restored, name = dict[str, RestoredSnapshot](), request.snapshot.name
+            if stored := await read_stored_round(self._log, request):
+                settings, pattern = request.settings.get_data_settings(), request.pattern or derive_pattern(name) or ""
+                inspector = SnapshotInspector(
+                    self._config.snapshots, settings, marker, {}, (), markers, pattern, suspended_sites
+                )
+                restored = await run_in_daemon_thread(restore_snapshots, stored, inspector, name)
+            self._restored.setdefault(key, restored)
+        return {name: item.snapshot for name, item in self._restored[key].items()}
+
+
+def _find_absent_root(location: DataLocation) -> str | None:
+    """Return the path of a local root that is not a directory."""
+    for store, path in map(resolve_uri, location.list_roots()):
+        if store.is_local and not os.path.isdir(path):
+            return path
+    return None

@@ -1,0 +1,125 @@
+"""Listing the directories that match a snapshot pattern, newest first. Every function blocks."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+
+from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.snapshots import get_snapshot_uri, list_snapshots
+from detnewton.formats.snapshot_pattern import (
+    escape_literal,
+    format_snapshot_name,
+    get_unit_seconds,
+    list_prefix_patterns,
+    matches_pattern,
+    parse_logical_time,
+)
+from detnewton.readers.errors import DataUnavailableError
+
+UnlistedHandler = Callable[[str, str], None]
+"""Receives each directory of snapshots, such as a date's, that is omitted for a persistent error, and the cause."""
+
+_NUMBER = re.compile("[0-9]+")
+_MAX_CYCLE_SECONDS = 366 * 86400
+
+
+def list_child_names(location: DataLocation, path: str) -> list[str]:
+    """Return the sorted names of the directories in `path` of any root. An empty `path` is the root itself."""
+    names: set[str] = set()
+    errors = []
+    roots = list(location.site_roots.values()) or [str(location.root)]
+    for root in roots:
+        try:
+            names.update(list_snapshots(get_snapshot_uri(root, path) if path else root))
+        except DataUnavailableError as error:
+            errors.append(error)
+    if len(errors) == len(roots):
+        raise errors[0]
+    return sorted(names)
+
+
+def list_child_paths(location: DataLocation, parent: str, on_unlisted: UnlistedHandler | None = None) -> list[str]:
+    """Return the paths of the directories in `parent`. Below the root, a persistent error gives none."""
+    try:
+        return [f"{parent}/{name}" if parent else name for name in list_child_names(location, parent)]
+    except DataUnavailableError as error:
+        if not (parent and is_persistent_error(error)):
+            raise
+        if on_unlisted:
+            on_unlisted(parent, str(error))
+        return []
+
+
+def is_persistent_error(error: Exception) -> bool:
+    """Return whether a path is absent or denies access, as opposed to a storage outage."""
+    return isinstance(error.__cause__, FileNotFoundError | PermissionError)
+
+
+def iterate_snapshots(
+    location: DataLocation, pattern: str, before: str = "", on_unlisted: UnlistedHandler | None = None
+) -> Iterator[tuple[str, int]]:
+    """Yield the name and logical time of each snapshot, or of each that is older than the snapshot `before`.
+
+    A parent directory is listed only when the iteration reaches it, if its path states its order.
+    """
+    for name in _iterate_matches(location, list_prefix_patterns(pattern), [""], before, on_unlisted):
+        if (logical_time := parse_logical_time(pattern, name)) is not None:
+            yield name, logical_time
+
+
+def iterate_cycle(
+    location: DataLocation, pattern: str, unix_time: int, on_unlisted: UnlistedHandler | None = None
+) -> Iterator[tuple[str, int]]:
+    """Yield the snapshots of the periods of a wrapping `pattern` that precede `unix_time`, until a name recurs."""
+    previous_name = format_snapshot_name(pattern, unix_time)
+    visited_names = {previous_name}
+    remaining_names = set(_iterate_matches(location, list_prefix_patterns(pattern), [""], "", on_unlisted))
+    remaining_names -= visited_names
+    step = get_unit_seconds(pattern)
+    for earlier_time in range(unix_time - step, unix_time - _MAX_CYCLE_SECONDS, -step):
+        name = format_snapshot_name(pattern, earlier_time)
+        if not remaining_names or (name != previous_name and name in visited_names):
+            return
+        visited_names.add(previous_name := name)
+        if name in remaining_names:
+            remaining_names.remove(name)
+            yield name, earlier_time
+
+
+def list_unordered_snapshots(location: DataLocation, pattern: str, snapshot: str) -> list[str]:
+    """Return the directories that may be snapshots like `snapshot`, but that `pattern` does not order."""
+    if "/" in snapshot:
+        names = list(_iterate_matches(location, list_prefix_patterns(mask_numbers(snapshot)), [""], "", None))
+    else:
+        names = list_child_names(location, "")
+    return sort_by_numbers(name for name in names if name != snapshot and parse_logical_time(pattern, name) is None)
+
+
+def mask_numbers(name: str) -> str:
+    """Return the pattern that has a counter for each number of `name`."""
+    return _NUMBER.sub("%N", escape_literal(name))
+
+
+def sort_by_numbers(names: Iterable[str]) -> list[str]:
+    """Return the highest numbers first. This is a search order for names without a logical time."""
+    return sorted(names, key=lambda name: (list(map(int, _NUMBER.findall(name))), name), reverse=True)
+
+
+def _iterate_matches(
+    location: DataLocation, prefixes: list[str], parents: list[str], before: str, on_unlisted: UnlistedHandler | None
+) -> Iterator[str]:
+    """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together."""
+    prefix, *deeper_prefixes = prefixes
+    limit = parse_logical_time(prefix, before.rsplit("/", len(deeper_prefixes))[0])
+    groups: dict[int | None, list[str]] = defaultdict(list)
+    for parent in parents:
+        for path in list_child_paths(location, parent, on_unlisted):
+            if matches_pattern(prefix, path):
+                groups[parse_logical_time(prefix, path)].append(path)
+    for logical_time in sorted(groups, key=lambda key: key or 0, reverse=True):
+        if limit is not None and logical_time is not None and logical_time >= limit + bool(deeper_prefixes):
+            continue
+        if deeper_prefixes:
+            yield from _iterate_matches(location, deeper_prefixes, groups[logical_time], before, on_unlisted)
+        else:
+            yield from groups[logical_time]

@@ -1,0 +1,478 @@
+"""What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
+
+import hashlib
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import groupby, islice
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.datasets.listing import (
+    DataLocation,
+    compute_change_digest,
+    compute_site_digests,
+    find_staging_path,
+    has_marker,
+    list_snapshot_files,
+)
+from detnewton.datasets.manifest import (
+    MANIFEST_FILE_NAME,
+    ManifestFile,
+    StoredManifestEntry,
+    read_manifest_file,
+    separate_block_lists,
+)
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import encode_array, encode_array_header, encode_value
+from detnewton.formats.fingerprints import SHARD_PREFIX
+from detnewton.formats.settings import DataSettings, ManifestEntry
+from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
+from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import SUCCESS_MARKER, parse_file_name
+
+COMPARED_SNAPSHOT_COUNT = 24
+"""Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
+_COMPLETION_ADVICE = '. If one job writes each snapshot, set snapshots.completion to "parent-marker" or "job-commit"'
+_PENDING_CAUSES = {
+    "parent-marker": "no data file, or no marker in a directory above it that is as new as its files",
+    "job-commit": "no data file, or more of them in a staging directory in it or above it",
+}
+_SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
+_NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
+"""As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
+
+
+class IncompleteSnapshotError(DataUnavailableError):
+    """Nothing shows that the snapshot's files are all of it."""
+
+
+class FirstSnapshotAbsentError(IncompleteSnapshotError):
+    """The snapshot has no file yet and no predecessor, so only a marker can show when it is complete."""
+
+
+@dataclass(frozen=True)
+class FileListing:
+    entries: Sequence[FileEntry] = ()
+    identities: bytes = encode_array([])
+    """The encoded path, size and version of each file."""
+    start_time_ns: float = math.inf
+    """The earliest modification time."""
+    suspended_shards: frozenset[str] | None = None
+    """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    catalog: Catalog
+    files: FileListing
+    """Unlike the catalog, it includes the files of shards that may be incomplete."""
+    identity: bytes
+    """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
+    is_marked: bool
+    manifest_digest: str
+    """Of the sent manifest, or of the content of the stored ones."""
+
+
+def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
+    """Return the digest of the MessagePack array of `identities`, without copying them."""
+    digest = hashlib.sha256(encode_array_header(len(identities)))
+    for identity in identities:
+        digest.update(identity)
+    return digest.hexdigest()[:32]
+
+
+def create_location(
+    config: SnapshotSettings, markers: frozenset[str] = frozenset(), suspended_sites: tuple[str, ...] = ()
+) -> DataLocation:
+    site_roots = {site: root for site, root in config.site_roots.items() if site not in suspended_sites}
+    return DataLocation(config.root, site_roots, config.site_partition, markers, suspended_sites, config.completion)
+
+
+class SnapshotInspector:
+    """Lists each snapshot at most once, so use a new instance for each window."""
+
+    def __init__(
+        self,
+        config: SnapshotSettings,
+        settings: DataSettings,
+        marker: str,
+        known: Mapping[str, Snapshot],
+        cached_names: Iterable[str],
+        other_markers: frozenset[str] = frozenset(),
+        pattern: str = "",
+        suspended_sites: tuple[str, ...] = (),
+    ) -> None:
+        """A snapshot must have the file `marker`, unless that is empty.
+
+        A `known` snapshot is not built again if it is unchanged. Those in `cached_names` are not listed either.
+        """
+        self.location = create_location(config, (other_markers | {marker}) - {""}, suspended_sites)
+        self._config = replace(
+            config, shards=tuple(name for name in config.shards if not self.location.is_suspended(f"{name}/"))
+        )
+        self._settings = settings
+        self._marker = marker
+        self._listings = {name: known[name].files for name in cached_names}
+        self._known = known
+        self._pattern = pattern
+
+    def inspect_snapshot(
+        self,
+        name: str,
+        sent_manifest: Sequence[ManifestEntry] = (),
+        *,
+        requires_listing: bool = False,
+        is_newest: bool = True,
+    ) -> Snapshot:
+        """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
+        config = self._config
+        if not config.has_root:
+            if not (sent_manifest or config.shards):
+                raise IncompleteSnapshotError(
+                    "the snapshot's shards are unknown: send a manifest with the request, "
+                    "or configure snapshots.root or snapshots.shards"
+                )
+            shards = self._build_expectations([], sent_manifest, not sent_manifest)
+            return _build_snapshot(name, FileListing(), shards, sent_manifest=sent_manifest)
+        # The marker is read first: files that were listed before it appeared may be incomplete.
+        is_marked = self.has_marker(name)
+        if self._marker and not is_marked:
+            raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
+        manifest_files = {} if sent_manifest else self._read_manifest_files(name)
+        # A site's manifest says nothing about another site's shards.
+        has_whole_manifest = sent_manifest or len(manifest_files) == len(self.location.get_snapshot_uris(name))
+        try:
+            files = self._list_files(name)
+        except DataUnavailableError as error:
+            # With a manifest, the coordinators need no access to the files. Any other failure may hide some.
+            is_denied = has_whole_manifest and not requires_listing and isinstance(error.__cause__, PermissionError)
+            has_directory = is_marked or (has_whole_manifest and manifest_files)
+            if not (is_denied or (isinstance(error.__cause__, FileNotFoundError) and not has_directory)):
+                raise
+            files = FileListing()
+        manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
+        known = self._known.get(name)
+        if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
+            return known
+        stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
+        entries, manifest = files.entries, sent_manifest or stored_manifest
+        if is_marked and not (entries or manifest or config.shards):
+            raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
+        if not is_marked:
+            entries = self._select_complete_files(
+                name, files, manifest if has_whole_manifest else (), bool(sent_manifest), is_newest
+            )
+        shards = self._build_expectations(
+            entries, manifest, not sent_manifest, files.suspended_shards if is_marked else None
+        )
+        if config.trust_listing:
+            _check_listed_shards(name, shards)
+        shards = self._omit_other_weights(shards, manifest_files)
+        return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
+
+    def list_snapshot(self, name: str) -> Snapshot:
+        """Take the files present for the whole snapshot. Raise `InputError` if it evidently has others."""
+        files = self._list_files(name)
+        is_directory = all(entry.path for entry in files.entries)
+        staging_path = find_staging_path(self.location, name, files.entries)
+        if staging_path and not self.has_marker(name):
+            raise InputError(_describe_staging(name, staging_path))
+        manifest_files = self._read_manifest_files(name) if is_directory else {}
+        manifest = _decode_manifests(manifest_files, None)
+        shards = self._build_expectations(files.entries, manifest)
+        _check_listed_shards(name, shards)
+        return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)
+
+    def has_marker(self, name: str) -> bool:
+        return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
+
+    def has_same_metadata(self, snapshot: Snapshot) -> bool:
+        """Return whether its marker and its stored manifests are unchanged."""
+        name = snapshot.catalog.snapshot
+        if self.has_marker(name) != snapshot.is_marked:
+            return False
+        return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
+
+    def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
+        """Use `entries`, which an earlier leader has listed, instead of listing the snapshot `name`."""
+        is_local = all(entry.change_time_ns for entry in entries)
+        fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
+        self._listings[name] = FileListing(entries, encode_array(fields))
+
+    def _omit_other_weights(
+        self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
+    ) -> list[ShardExpectation]:
+        """Only `trust_listing` accepts a manifest with the weight sums of another column."""
+        if self._config.trust_listing and any(f.has_other_weight(self._settings) for f in manifest_files.values()):
+            return [replace(shard, size=SplitSize(shard.size.row_count)) for shard in shards]
+        return shards
+
+    def _list_files(self, name: str) -> FileListing:
+        if name not in self._listings:
+            files = list_snapshot_files(self.location, name)
+            suspended_shards = None
+            if sites := self.location.suspended_sites:
+                suspended_shards = frozenset(entry.shard for entry in files if entry.site in sites)
+                files = {entry: file for entry, file in files.items() if entry.site not in sites}
+            is_local = all(file.is_local for file in files.values())
+            identities = encode_array(
+                (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
+                for entry, file in files.items()
+            )
+            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
+            if (known := self._known.get(name)) and known.files == self._listings[name]:
+                self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
+        return self._listings[name]
+
+    def _read_manifest_files(self, name: str) -> dict[str, ManifestFile]:
+        """Return the manifest of each root that has one, by the prefix of its shards."""
+        uris = self.location.get_snapshot_uris(name)
+        return {prefix: file for prefix, uri in uris.items() if (file := read_manifest_file(uri)) is not None}
+
+    def _select_complete_files(
+        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool, is_newest: bool
+    ) -> Sequence[FileEntry]:
+        """Return the files of the shards that are evidently complete in a snapshot without a marker.
+
+        The other shards must have an exact size in `manifest`, to which the workers' rows then have to add up.
+        """
+        config, problem = self._config, f"snapshot {name!r} has no {SUCCESS_MARKER} file yet"
+        if not (config.require_marker or config.shards or is_sent) and config.completion == "marker":
+            if staging_path := find_staging_path(self.location, name, files.entries):
+                raise IncompleteSnapshotError(_describe_staging(name, staging_path))
+            if not manifest:
+                _check_numbered_files(name, files.entries)
+            has_predecessor = self._compare_with_predecessors(name, files, manifest)
+            if is_newest and not (has_predecessor or manifest or config.trust_first_snapshot):
+                raise IncompleteSnapshotError(
+                    f"{problem}, and no earlier snapshot shows how many files to expect; write it after the last file, "
+                    f"or set snapshots.trust_first_snapshot{_COMPLETION_ADVICE}"
+                )
+            return files.entries
+        expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
+        if not expected_shards or not (files.entries or manifest):
+            remedy = "write it after the last shard, or configure snapshots.shards"
+            if files.entries and _SPARK_FILE_NAME.search(files.entries[0].path):
+                remedy = (
+                    "Spark omits it under partitionOverwriteMode=dynamic, or if it writes to a parent directory: "
+                    "write it when the job has ended"
+                )
+            if config.completion != "marker":
+                raise IncompleteSnapshotError(f"{problem}, and {_PENDING_CAUSES[config.completion]}")
+            raise IncompleteSnapshotError(f"{problem}, so shards may be missing; {remedy}{_COMPLETION_ADVICE}")
+        exact_shards = {entry.shard for entry in manifest if not entry.is_upper_bound}
+        # The path of a file in a shard's directory has more components than the shard's name.
+        directory_shards = {entry.shard for entry in files.entries if entry.path.count("/") > entry.shard.count("/")}
+        if not config.shards and (unexpected := sorted({entry.shard for entry in files.entries} - expected_shards)):
+            raise IncompleteSnapshotError(f"{problem}, and its manifest omits the shard {unexpected[0]!r}")
+        if unbounded := sorted(directory_shards - exact_shards):
+            raise IncompleteSnapshotError(
+                f"{problem}, so the directory of shard {unbounded[0]!r} may lack files; "
+                f"write it after the last file, or write a {MANIFEST_FILE_NAME}"
+            )
+        return [entry for entry in files.entries if entry.shard not in directory_shards]
+
+    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> bool:
+        """Return whether any has files. Raise `IncompleteSnapshotError` if a shard has fewer files than in one."""
+        has_predecessor = False
+        file_counts = Counter(entry.shard for entry in files.entries)
+        awaited_shards = {entry.shard for entry in manifest} - file_counts.keys()
+        expected_counts: Counter[str] = Counter()
+        for predecessor in islice(self._iterate_predecessors(name, files), COMPARED_SNAPSHOT_COUNT):
+            counts = Counter(entry.shard for entry in self._list_valid_files(predecessor).entries)
+            has_predecessor |= bool(counts)
+            # If every snapshot has its own file names, only their number can be compared.
+            if counts.total() > file_counts.total() or not counts.keys().isdisjoint(file_counts):
+                expected_counts |= counts
+            if self.has_marker(predecessor):
+                break
+        if not (files.entries or manifest or expected_counts):
+            raise FirstSnapshotAbsentError(f"snapshot {name!r} has no data file and no {SUCCESS_MARKER} file yet")
+        if lacking := sorted((expected_counts - file_counts).keys() - awaited_shards):
+            raise IncompleteSnapshotError(
+                f"snapshot {name!r} lacks files of {len(lacking)} of the {len(expected_counts)} shards that earlier "
+                f"snapshots have (first: {lacking[0]!r}); if it is complete, write its {SUCCESS_MARKER} file"
+                f"{_COMPLETION_ADVICE}"
+            )
+        return has_predecessor
+
+    def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
+        """Yield the older snapshots of the series, then the directories outside it that were written earlier."""
+        yield from (older for older, _ in iterate_snapshots(self.location, self._pattern, name))
+        for other in list_unordered_snapshots(self.location, self._pattern, name):
+            if self._list_valid_files(other).start_time_ns < files.start_time_ns:
+                yield other
+
+    def _list_valid_files(self, name: str) -> FileListing:
+        """Another directory of the root need not be a snapshot."""
+        try:
+            return self._list_files(name)
+        except DetnewtonError:
+            return FileListing()
+
+    def _is_marker_entry(self, entry: ManifestEntry) -> bool:
+        """`detnewton manifest` knows no marker, and takes one such as `done.txt` for a shard."""
+        shard = entry.shard.rpartition("/")[2]
+        paths = set(entry.get_fingerprints()) if isinstance(entry, StoredManifestEntry) else set()
+        return any(parse_file_name(marker)[0] == shard and paths <= {marker} for marker in self.location.markers)
+
+    def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
+        if not (isinstance(entry, StoredManifestEntry) and entry.files):
+            return None
+        prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
+        return {prefix + path: fingerprint for path, fingerprint in entry.get_fingerprints().items()}
+
+    def _omit_suspended_files(
+        self, shard: ShardExpectation, suspended_shards: frozenset[str] | None
+    ) -> ShardExpectation | None:
+        """Return None if a manifest's `shard` has no other file. If it may have both kinds, its size is a bound.
+
+        `suspended_shards` are those of a listing that is known to be complete.
+        """
+        location, directory = self.location, f"{shard.shard}/"
+        if location.site_roots or location.find_site_directory(directory):
+            return None if location.is_suspended(directory) else shard
+        stated = shard.file_fingerprints or {}
+        remaining = {path: fingerprint for path, fingerprint in stated.items() if not location.is_suspended(path)}
+        if stated and len(remaining) in (0, len(stated)):
+            return shard if remaining else None
+        if not stated and suspended_shards is not None and bool(shard.files) != (shard.shard in suspended_shards):
+            return shard if shard.files else None
+        return replace(shard, is_upper_bound=True, fingerprint="", file_fingerprints=remaining or None)
+
+    def _build_expectations(
+        self,
+        files: Sequence[FileEntry],
+        manifest: Sequence[ManifestEntry],
+        adds_configured: bool = False,
+        suspended_shards: frozenset[str] | None = None,
+    ) -> list[ShardExpectation]:
+        """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
+        config, weight = self._config, self._settings.weight
+        bound = SplitSize(config.max_shard_rows, config.max_shard_rows if weight is None else config.max_shard_weight)
+        # The garbage collector stops tracking such tuples, and would traverse a list for each shard.
+        shard_files = {shard: tuple(entries) for shard, entries in groupby(files, attrgetter("shard"))}
+        shards = {
+            entry.shard: ShardExpectation(
+                age=0,
+                shard=entry.shard,
+                files=shard_files.get(entry.shard),
+                size=SplitSize(entry.row_count, entry.weight_sum),
+                is_upper_bound=entry.is_upper_bound,
+                fingerprint=entry.fingerprint,
+                file_fingerprints=self._get_file_fingerprints(entry),
+            )
+            for entry in manifest
+            if entry.shard in shard_files or not self._is_marker_entry(entry)
+        }
+        if self.location.suspended_sites:
+            shards = {
+                name: rest
+                for name, shard in shards.items()
+                if (rest := self._omit_suspended_files(shard, suspended_shards))
+            }
+        shards = {name: _attach_fingerprints(shard) for name, shard in shards.items()}
+        for shard, entries in shard_files.items():
+            if shard not in shards:
+                shards[shard] = ShardExpectation(age=0, shard=shard, files=entries, size=bound)
+        late_shards = [shard for shard in config.shards if adds_configured and shard not in shards]
+        if late_shards and (key := config.find_missing_bound(weight)):
+            raise IncompleteSnapshotError(
+                f"the size of {len(late_shards)} configured shards (first: {late_shards[0]!r}) is unknown, "
+                f"and snapshots.{key} is not set"
+            )
+        shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
+        return [shards[shard] for shard in sorted(shards)]
+
+
+def _compute_manifest_digest(sent_manifest: Sequence[ManifestEntry], files: Mapping[str, ManifestFile]) -> str:
+    return compute_snapshots_digest([encode_array(sent_manifest), *(file.content for file in files.values())])
+
+
+def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings | None) -> list[ManifestEntry]:
+    """`files` are by the prefix of their shards."""
+    return [
+        replace(entry, shard=prefix + entry.shard) if prefix else entry
+        for prefix, file in files.items()
+        for entry in file.decode_entries(settings)
+    ]
+
+
+def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
+    """Raise `InputError` if a shard has no listed files. With `trust_listing`, no worker can supply them."""
+    if absent := [shard.shard for shard in shards if not shard.files]:
+        raise InputError(
+            f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
+            f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
+        )
+
+
+def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
+    """Raise `IncompleteSnapshotError` if file names state a file count that all directories together do not reach."""
+    indices: dict[tuple[str, int], set[int]] = defaultdict(set)
+    for entry in entries:
+        match = _NUMBERED_FILE_NAME.match(entry.path.rpartition("/")[2])
+        if match and int(match["index"]) <= int(match["count"]):
+            indices[match["prefix"], int(match["count"])].add(int(match["index"]))
+    for (prefix, expected_count), present in indices.items():
+        if len(present) < expected_count:
+            raise IncompleteSnapshotError(
+                f"snapshot {name!r} has {len(present)} of the {expected_count} files that the names beginning with "
+                f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
+            )
+
+
+def _describe_staging(name: str, path: str) -> str:
+    return (
+        f"snapshot {name!r} is still being written: it has {path}, and no {SUCCESS_MARKER} file; "
+        "if it is complete, delete the former or write the latter"
+    )
+
+
+def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:
+    """Give the listed files the fingerprints that a reader of the root must verify.
+
+    A listing that lacks a file of the manifest is discarded, unless an exact size will show that rows are missing.
+    """
+    if shard.files and (fingerprints := shard.file_fingerprints):
+        if shard.is_upper_bound and fingerprints.keys() - {file.path for file in shard.files}:
+            return replace(shard, files=None)
+        return replace(shard, files=tuple(replace(f, fingerprint=fingerprints.get(f.path, "")) for f in shard.files))
+    # No worker can read the whole of a shard whose files belong to several sites.
+    if shard.files and shard.fingerprint and len({file.site for file in shard.files}) == 1:
+        fingerprint = f"{SHARD_PREFIX}{shard.fingerprint}:{compute_change_digest(shard.files)}"
+        return replace(shard, files=(replace(shard.files[0], fingerprint=fingerprint), *shard.files[1:]))
+    return shard
+
+
+def _build_snapshot(
+    name: str,
+    files: FileListing,
+    shards: list[ShardExpectation],
+    stored_manifest: Sequence[ManifestEntry] = (),
+    sent_manifest: Sequence[ManifestEntry] = (),
+    is_marked: bool = False,
+    manifest_digest: str = "",
+) -> Snapshot:
+    prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
+    stored_manifest, block_lists = separate_block_lists(stored_manifest)
+    suffix = encode_array(stored_manifest)
+    identity = b"".join([prefix, files.identities, suffix])
+    digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
+    catalog = Catalog(
+        snapshot=name,
+        shards=shards,
+        digest=digest,
+        site_digests=compute_site_digests(files.entries),
+        change_digests=compute_site_digests(files.entries, compute_change_digest),
+        block_lists=block_lists,
+    )
+    return Snapshot(catalog, files, identity, is_marked, manifest_digest)

@@ -1,0 +1,254 @@
+"""Selecting and listing the snapshots of a retrain's window. Every function blocks."""
+
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import islice, takewhile
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.table_logs.roots import open_table_log
+from detnewton.errors import InputError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.nodes.coordinator.inputs.named_files import resolve_named_files
+from detnewton.nodes.coordinator.inputs.pruning import prune_snapshot
+from detnewton.nodes.coordinator.inputs.series import (
+    UnlistedHandler,
+    is_persistent_error,
+    iterate_cycle,
+    iterate_snapshots,
+)
+from detnewton.nodes.coordinator.inputs.snapshots import (
+    IncompleteSnapshotError,
+    Snapshot,
+    SnapshotInspector,
+)
+from detnewton.nodes.coordinator.inputs.table_window import (
+    has_partition_marker,
+    is_partition_complete,
+    iterate_partitions,
+    resolve_partition,
+)
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import SUCCESS_MARKER
+from detnewton.validation.ledger import ValidationResult
+
+REMOTE_THREAD_COUNT = 8
+"""Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
+LOOKBACK_FACTOR = 2
+"""A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
+
+ValidationResultFinder = Callable[[Catalog], ValidationResult | None]
+"""Returns the verdict on an unfit snapshot, or None. It is called outside the event loop."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class WindowListing:
+    spec: RetrainSpec
+    snapshots: list[Snapshot]
+    """Newest first."""
+    ages: list[int]
+    """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
+    logical_times: dict[str, int]
+    """Of the older snapshots."""
+    skipped_snapshots: dict[str, str]
+    """The cause for each older snapshot that was skipped."""
+    reusable_snapshots: dict[str, Snapshot]
+    """The `cached_snapshots` for a later window with the same marker and weight column."""
+    has_cached_snapshots: bool
+    finished_at: float
+    """Monotonic time."""
+
+
+def list_window(
+    config: SnapshotSettings,
+    spec: RetrainSpec,
+    marker: str = "",
+    find_verdict: ValidationResultFinder = lambda catalog: None,
+    cached_snapshots: Mapping[str, Snapshot] = {},
+    trusts_cache: bool = True,
+    other_markers: frozenset[str] = frozenset(),
+    has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
+    table_version: str | None = None,
+    named_paths: Sequence[str] = (),
+) -> WindowListing:
+    """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
+
+    Nor is a cached one that `has_same_files`, unless its marker or its manifest has changed.
+    Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
+    """
+    window_size = spec.settings.window
+    if window_size > 1 and not config.has_root:
+        raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
+    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
+    pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
+    inspector = SnapshotInspector(
+        config,
+        spec.settings.get_data_settings(),
+        marker,
+        cached_snapshots,
+        cached_names,
+        other_markers,
+        pattern,
+        spec.suspended_sites,
+    )
+    named = resolve_named_files(config, inspector.location, spec, named_paths) if named_paths else None
+    unlisted: dict[str, str] = {}
+    series = _iterate_older_snapshots(inspector.location, spec, pattern, unlisted.__setitem__)
+    if log := open_table_log(config.root, table_version):
+        if spec.manifest or config.shards:
+            raise InputError("a table's log is its manifest: omit the request's manifest and snapshots.shards")
+        spec, newest_time = replace(spec, table_version=log.version), parse_logical_time(pattern, spec.snapshot)
+        if window_size > 1 and newest_time is None:
+            raise InputError(f"window={window_size} of a table needs partitions that do not recur, unlike {pattern!r}")
+        series = (item for item in iterate_partitions(log, pattern) if item[1] < (newest_time or 0))
+        cached_names = set()
+
+    def resolve_snapshot(name: str) -> Snapshot:
+        assert log is not None
+        if spec.settings.label_marker and not has_partition_marker(inspector.location, name, marker):
+            error_type = InputError if config.trust_listing else IncompleteSnapshotError
+            raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
+        traces_compactions = not config.trust_listing
+        return resolve_partition(log, inspector.location, name, spec.settings, traces_compactions=traces_compactions)
+
+    def is_unchanged(name: str) -> bool:
+        cached = cached_snapshots.get(name)
+        return cached is not None and has_same_files(cached.catalog) and inspector.has_same_metadata(cached)
+
+    if named:
+        newest = named
+    elif log:
+        newest = resolve_snapshot(spec.snapshot)
+        if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
+            raise IncompleteSnapshotError(
+                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet; if one commit writes "
+                'a whole partition, set snapshots.completion = "job-commit"'
+            )
+    elif config.trust_listing:
+        if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):
+            raise InputError(
+                f"snapshot {spec.snapshot!r} has no {marker} file (label_marker), so its labels are not final"
+            )
+        newest = inspector.list_snapshot(spec.snapshot)
+    elif not spec.manifest and is_unchanged(spec.snapshot):
+        newest = cached_snapshots[spec.snapshot]
+    else:
+        newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    # The absence of a marker means nothing if the writer does not write any.
+    trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
+    reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
+    unreplaced_names: set[str] = set()
+
+    def inspect_older_snapshot(name: str) -> str | None:
+        """Return the cause for skipping it. A storage outage is none, and is raised."""
+        try:
+            if log:
+                snapshot = resolve_snapshot(name)
+            elif name in cached_names or is_unchanged(name):
+                snapshot = cached_snapshots[name]
+            elif trusts_older:
+                snapshot = inspector.list_snapshot(name)
+            else:
+                snapshot = inspector.inspect_snapshot(
+                    name, requires_listing=bool(newest.files.entries), is_newest=False
+                )
+        except (DataUnavailableError, InputError) as error:
+            if is_persistent_error(error) or isinstance(error, IncompleteSnapshotError | InputError):
+                return str(error)
+            raise
+        if newest.files.entries and not snapshot.files.entries:
+            return f"snapshot {name!r} has no data file"
+        reusable[name] = snapshot
+        if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
+            unreplaced_names.add(name)
+        return verdict.cause if verdict else None
+
+    # The snapshots behind a directory that cannot be listed have unknown ages.
+    dated_series = takewhile(lambda _: not (unlisted and spec.settings.half_life), series)
+    candidates = islice(dated_series, LOOKBACK_FACTOR * window_size)
+    older: list[Snapshot] = []
+    ages, logical_times = [0], dict[str, int]()
+    skipped: dict[str, str] = {}
+    thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
+    while batch := dict(islice(candidates, window_size - 1 - len(older) - len(unreplaced_names))):
+        logical_times |= batch
+        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, list(batch), thread_count), strict=True):
+            if cause is None:
+                older.append(reusable[name])
+                ages.append(len(older) + len(skipped))
+            else:
+                skipped[name] = cause
+
+    def prune_files(snapshot: Snapshot) -> Snapshot:
+        """A request's manifest is the coverage denominator as a whole."""
+        return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
+
+    return WindowListing(
+        spec=spec,
+        snapshots=list(map_in_threads(prune_files, [newest, *older], thread_count)),
+        ages=ages,
+        logical_times=logical_times,
+        skipped_snapshots=skipped | unlisted,
+        reusable_snapshots=reusable,
+        has_cached_snapshots=not cached_names.isdisjoint(reusable),
+        finished_at=time.monotonic(),
+    )
+
+
+def _iterate_older_snapshots(
+    location: DataLocation, spec: RetrainSpec, pattern: str, on_unlisted: UnlistedHandler
+) -> Iterator[tuple[str, int]]:
+    """Raise `InputError` at once, before any listing, if the window needs an order that `pattern` does not give."""
+    if spec.settings.window == 1:
+        return iter(())
+    if parse_logical_time(pattern, spec.snapshot) is not None:
+        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted)
+    if not pattern:
+        cause = f"the name {spec.snapshot!r} alone does not give it"
+    elif not is_wrapping(pattern):
+        cause = f"{spec.snapshot!r} does not match the pattern {pattern!r}"
+    elif spec.logical_time is None or format_snapshot_name(pattern, spec.logical_time) != spec.snapshot:
+        cause = f"those of {pattern!r} recur, and no logical_time (--logical-time) in {spec.snapshot!r} is given"
+    else:
+        return iterate_cycle(location, pattern, spec.logical_time, on_unlisted)
+    raise InputError(
+        f"window={spec.settings.window} needs the order of the snapshots' names, but {cause}; set snapshot_pattern "
+        "(--snapshot-pattern), such as '%d-%m-%Y', 'dt=%Y-%m-%d/advertiser_id=7' or 'v2-part-%N'"
+    )
+
+
+def select_snapshot_ages(ages: list[int], half_life: float | None) -> tuple[int, ...]:
+    """Return `RetrainSpec.snapshot_ages`, which is empty unless it changes the weights."""
+    return () if half_life is None or ages == list(range(len(ages))) else tuple(ages)
+
+
+class CatalogCache:
+    """The last window of each model's publishing retrains, and of its candidates."""
+
+    def __init__(self) -> None:
+        self._listings: dict[tuple[str, bool], tuple[str, WindowListing]] = {}
+        """With their markers, least recently listed first."""
+
+    def add_listing(self, listing: WindowListing, marker: str) -> None:
+        key = listing.spec.model, listing.spec.publish
+        self._listings.pop(key, None)
+        self._listings[key] = marker, listing
+
+    def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
+        """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""
+        return {
+            name: snapshot
+            for other_marker, listing in self._listings.values()
+            if (other_marker or SUCCESS_MARKER) == (marker or SUCCESS_MARKER)
+            and (listing.spec.settings.weight, listing.spec.suspended_sites)
+            == (spec.settings.weight, spec.suspended_sites)
+            for name, snapshot in listing.reusable_snapshots.items()
+            if snapshot.is_marked or not marker
+        }

@@ -1,0 +1,1 @@
+"""A leader's term: its loop, its control state, its schedules and the operators' requests."""

@@ -1,0 +1,105 @@
+"""Resigning in favour of a replica that reaches more of the data roots or of the workers. See
+journal/decisions/lost-site.md.
+
+A leader that is cut off from those, but not from its peers, would otherwise keep its lease, and delay the retrain or
+omit their rows.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.leadership.leader import Leader
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.storage.consensus.election import Election
+
+PROBE_INTERVAL_SECONDS = 1.0
+REQUIRED_PROBE_COUNT = 3
+"""Workers that restart reach the replicas at different moments, so one probe proves nothing."""
+PREVENTIVE_PROBE_COUNT = 30
+"""While no rows are missing. By then, the peers' connections to a worker that has failed have timed out too."""
+
+
+class Reachability(msgspec.Struct, frozen=True):
+    """What a replica could train on if it led."""
+
+    workers: frozenset[int]
+    """`Leader.list_reachable_workers`"""
+    roots: list[bool | None] = []
+    """`RootProbe.probe_roots`, if the roots were probed."""
+
+
+ReachabilityFetcher = Callable[[bool], Awaitable[Mapping[str, Reachability]]]
+"""Returns that of this replica and of each ready peer, by name. Its argument says whether to probe the roots."""
+
+
+class _Successor(NamedTuple):
+    name: str
+    cause: str
+    is_urgent: bool = True
+
+
+async def resign_when_isolated(
+    name: str, leader: Leader, election: Election, fetch_reachability: ReachabilityFetcher
+) -> None:
+    """Runs until it is cancelled. `name` is this replica's. While a handover does not help, the terms grow longer."""
+    probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
+    while True:
+        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        successor = None
+        if term := leader.term:
+            replicas = await fetch_reachability(
+                probe_count > 0 or term.lister.is_failing or bool(term.searching_models)
+            )
+            successor = _find_successor(name, leader, term, replicas)
+        probe_count = probe_count + 1 if successor else 0
+        stable_count = 0 if successor else stable_count + 1
+        # Each of the other replicas may lead for as long before this one's next term.
+        if stable_count > leader.peer_count * required_count + PREVENTIVE_PROBE_COUNT:
+            required_count = REQUIRED_PROBE_COUNT
+        if (
+            term
+            and successor
+            and probe_count >= max(required_count, 0 if successor.is_urgent else PREVENTIVE_PROBE_COUNT)
+        ):
+            election.successor = successor.name
+            term.end(successor.cause)
+            probe_count, required_count = 0, 2 * required_count
+
+
+def _find_successor(
+    own_name: str, leader: Leader, term: LeaderTerm, replicas: Mapping[str, Reachability]
+) -> _Successor | None:
+    own = replicas[own_name]
+    # In this cyclic order, consecutive handovers skip no candidate.
+    names = sorted(replicas.keys() - {own_name}, key=lambda name: (name < own_name, name))
+    for name in names:
+        if (root_count := replicas[name].roots.count(True)) > len(own.roots) - own.roots.count(False):
+            return _Successor(name, f"this replica lists {own.roots.count(True)} data roots, and {name} {root_count}")
+    peers = {
+        name: replicas[name].workers for name in names if replicas[name].roots.count(True) >= own.roots.count(True)
+    }
+    live = leader.get_live_state(includes_workers=False)
+    running = {key: item for key, item in live.running.items() if key in term.state.retrains} if live else {}
+    delayed = {key: item for key, item in running.items() if item and item.state is RetrainState.DELAYED}
+    if len(delayed) < len(running):  # An advancing retrain may depend on a worker that the peer lacks.
+        peers = {name: workers for name, workers in peers.items() if workers > own.workers}
+    for key, progress in delayed.items():
+        if progress.coverage < term.state.retrains[key].request.settings.minimum_coverage:
+            # Only a leader learns a worker's rows. A replica with enough of them has a worker that this one lacks.
+            candidates = (name for name, workers in peers.items() if workers - own.workers)
+            cause = f"this replica reaches {progress.coverage:.1%} of the rows, and not every worker of "
+            return next((_Successor(name, cause + name) for name in candidates), None)
+    name = max(peers, key=lambda name: len(peers[name]), default="")
+    if not name or len(peers[name]) <= len(own.workers):
+        return None
+    cause = f"this replica reaches {len(own.workers)} workers, and {name} reaches {len(peers[name])}"
+    return _Successor(name, cause, bool(delayed) or _has_partial_model(term))
+
+
+def _has_partial_model(term: LeaderTerm) -> bool:
+    """The next leader repeats the retrain of such a model, if it reaches the missing rows."""
+    return any(model.publication and model.publication.coverage < 1 for model in term.state.models.values())

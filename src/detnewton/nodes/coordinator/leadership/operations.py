@@ -1,0 +1,119 @@
+"""Turns an operator's request into a command, with what that needs from the storage and the version log."""
+
+import time
+
+from msgspec.structs import replace
+
+from detnewton.api import ErrorCode
+from detnewton.control.commands import CancelRetrain, ConfirmVersion, OperatorDecision, PublishVersion, SubmitRetrain
+from detnewton.control.draft import StateDraft
+from detnewton.control.errors import ApiError
+from detnewton.control.state import Retrain
+from detnewton.control.transitions import check_minimum_revision
+from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.inputs.listing import identify_files
+from detnewton.nodes.coordinator.inputs.snapshots import FirstSnapshotAbsentError
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.nodes.coordinator.reporting.retrain_lookup import (
+    find_retrain,
+    read_converged_entry,
+    read_trained_version,
+)
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import SUCCESS_MARKER
+from detnewton.storage.log.entry import Channel, Entry
+
+
+async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
+    """Execute `command` with a current listing, and return the retrain's id.
+
+    A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here.
+    """
+    request, retrain_id = command.request, command.request.compute_id()
+    try:
+        if retrain_id in term.state.retrains:
+            listing = await term.lister.list_files(term.state, request, trusts_cache=False)
+        else:
+            listing = await term.lister.list_new_request(term.state, request)
+        command = replace(command, listing=identify_files(listing))
+    except DataUnavailableError as error:
+        if isinstance(error, FirstSnapshotAbsentError):  # Otherwise its first file would count as all of it.
+            request = replace(request, markers=tuple(marker or SUCCESS_MARKER for marker in request.markers))
+        command = replace(command, request=request, listing=str(error))
+    async with term.lock_writes((request.model, request.publish), is_request=True):
+        term.requested_ids |= {retrain.id for retrain in term.state.list_running()} & {retrain_id}
+        await term.save_command(command)
+    return retrain_id
+
+
+async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None) -> Retrain:
+    async with term.lock_writes():
+        await term.log.get_next_version()
+        retrain = await find_retrain(term.state, term.log, retrain_id)
+        await term.save_command(CancelRetrain(retrain, revision=revision))
+        return term.state.retrains.get(retrain.id, retrain)
+
+
+async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None) -> Entry:
+    """Publish a rejected retrain's model. Repeating the call returns the same version."""
+    async with term.lock_writes():
+        await term.log.get_next_version()
+        retrain = await find_retrain(term.state, term.log, retrain_id)
+        attempt = retrain.attempt
+        entry = await term.log.read_version(attempt.version) if attempt.version else None
+        if entry is not None and entry.source_version is not None:
+            return await _confirm_copy(term, entry, revision)
+        if attempt.state is not RetrainState.REJECTED:
+            state = attempt.state if retrain.is_finished else "unfinished"
+            raise ApiError(
+                ErrorCode.CONFLICT, f"retrain {retrain.id} is {state}; only a rejected one can be overridden"
+            )
+        if entry is None or entry.outcome is None:
+            raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} was rejected without a model: {attempt.reason}")
+        return await _publish_copy(term, OperatorDecision.OVERRIDE, entry, revision)
+
+
+async def promote_candidate(term: LeaderTerm, version: int, revision: int | None) -> Entry:
+    """Publish a candidate. Repeating the call returns the same version."""
+    async with term.lock_writes():
+        entry = await read_converged_entry(term.log, version)
+        if not entry.is_candidate:
+            raise ApiError(ErrorCode.CONFLICT, f"version {version} is not a candidate; revert to it instead")
+        if promoted_version := await term.log.read_republished_version(version):
+            return await _confirm_copy(term, await read_converged_entry(term.log, promoted_version), revision)
+        return await _publish_copy(term, OperatorDecision.PROMOTION, entry, revision)
+
+
+async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> Entry:
+    """Publish `version` again, unless a copy of it is in service."""
+    async with term.lock_writes():
+        entry = await read_converged_entry(term.log, version)
+        served = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
+        if served is not None and served.is_operator_choice and served.source_version in (version, entry.version):
+            return await _confirm_copy(term, served, revision)
+        return await _publish_copy(term, OperatorDecision.REVERT, entry, revision)
+
+
+async def prune_coefficients(term: LeaderTerm, before: int, revision: int | None) -> tuple[int, int]:
+    """Return the count and the bytes of the removed files."""
+    async with term.lock_writes():
+        check_minimum_revision(StateDraft(term.state, term.config, time.time()), revision)
+        if before >= await term.log.get_next_version():
+            raise ApiError(ErrorCode.NOT_FOUND, f"version {before} does not exist")
+        return await term.save_pruning(before)
+
+
+async def _confirm_copy(term: LeaderTerm, copy: Entry, revision: int | None) -> Entry:
+    """Return `copy`, which is the result of an earlier, equal write."""
+    await term.save_command(ConfirmVersion(await read_trained_version(term.log, copy), revision=revision))
+    return copy
+
+
+async def _publish_copy(term: LeaderTerm, decision: OperatorDecision, entry: Entry, revision: int | None) -> Entry:
+    if entry.coefficient_digest and not await term.log.coefficients.find_file(entry.coefficient_digest):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"the coefficient file of version {entry.version} was removed by `detnewton model prune`",
+        )
+    source, version = await read_trained_version(term.log, entry), await term.log.get_next_version()
+    return await term.save_republication(PublishVersion(decision, source, entry.version, version, revision=revision))

@@ -1,0 +1,160 @@
+"""Observes the data root for each model's schedule. `control.schedule` decides what is due."""
+
+import asyncio
+import logging
+import math
+import time
+from functools import partial
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.control import schedule
+from detnewton.control.commands import PreloadSnapshot
+from detnewton.control.planning import DueListing, Observations
+from detnewton.control.schedule import Discovery, compute_due_time
+from detnewton.datasets.listing import DataLocation, has_marker
+from detnewton.datasets.table_logs.roots import detect_table_format
+from detnewton.errors import DetnewtonError
+from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.nodes.coordinator.inputs.discovery import discover_pattern, find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
+from detnewton.nodes.coordinator.inputs.snapshots import create_location
+from detnewton.nodes.coordinator.inputs.storage_timeout import StorageTimeout
+from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm
+
+logger = logging.getLogger(__name__)
+
+MAX_POLL_SECONDS = 1.0
+IDLE_SEARCH_COUNT = 20
+"""The searches of the root in an interval whose due time has fired."""
+
+
+async def run_schedules(term: LeaderTerm, problems: dict[str, str]) -> None:
+    """Run every model's schedule in its own task, so that none waits for another's files, until the term ends.
+
+    Meanwhile, `problems` has the cause for each model whose schedule has failed in its latest step.
+    """
+    try:
+        await term.run_for_each(
+            lambda: {DEFAULT_MODEL, *term.config.models, *term.state.models},
+            lambda name: ScheduleRunner(term, name, problems).run(),
+        )
+    finally:
+        problems.clear()
+
+
+class ScheduleRunner:
+    def __init__(self, term: LeaderTerm, model_name: str, problems: dict[str, str]) -> None:
+        self._term = term
+        self._model_name = model_name
+        self._problems = problems
+        self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
+        self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
+        self._discovery: Discovery | None = None
+        self._search_time = -math.inf
+
+    @property
+    def _location(self) -> DataLocation:
+        return create_location(self._term.config.snapshots, suspended_sites=self._term.state.suspended_sites)
+
+    async def run(self) -> None:
+        """Runs until it is cancelled."""
+        term = self._term
+        while True:
+            changed = term.changes.get_next_change()
+            settings = schedule.get_settings(term.state, term.config, self._model_name)
+            if not settings.enabled:
+                self._problems.pop(self._model_name, None)
+                term.searching_models.discard(self._model_name)
+                self._discovery = None
+                await changed.wait()
+                continue
+            await self.run_step(settings, now := time.time())
+            await asyncio.sleep(max(0.001, min(MAX_POLL_SECONDS, compute_due_time(settings, now, 1) - time.time())))
+
+    async def run_step(self, settings: ScheduleSettings, now: float) -> None:
+        term, name, next_due_time = self._term, self._model_name, compute_due_time(settings, now, 1)
+        settings = replace(settings, marker=term.config.get_training(name).label_marker or settings.marker)
+        try:
+            if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
+                await self._discover_snapshot(settings, now)
+            if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
+                listing = await observe_listing(term, due.request)
+                listed = DueListing(due.request.compute_id(), listing, self._discovery, started_at=now)
+                await term.execute_plan(Observations(due_listings={name: listed}), (name, True))
+                if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
+                    fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
+                    logger.info("scheduled retrain submitted", extra=fields)
+            upcoming = next_snapshot or self._discovery
+            if upcoming and self._is_preload_due(settings, now):
+                await self._preload_snapshot(settings, upcoming.name)
+            if next_snapshot is None:
+                await self._check_hidden_snapshots(settings)
+            self._problems.pop(name, None)
+        except UNAVAILABLE_ERRORS:
+            raise
+        except Exception as error:  # An unreadable data root or a refusal is retried at the next step.
+            if (problem := str(error) or repr(error)) != self._problems.get(name):
+                logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
+            self._problems[name] = problem
+
+    def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
+        remaining_seconds = compute_due_time(settings, now, 1) - now
+        return self._model_name == DEFAULT_MODEL and remaining_seconds <= settings.preload_seconds
+
+    async def _discover_snapshot(self, settings: ScheduleSettings, now: float) -> None:
+        state = self._term.state
+        is_due = schedule.find_unfired_time(state, settings, self._model_name, now) is not None
+        is_recent = 0 <= now - self._search_time < settings.interval_seconds / IDLE_SEARCH_COUNT
+        if not self._term.config.snapshots.has_root or (
+            is_recent and not is_due and not self._is_preload_due(settings, now)
+        ):
+            return
+        pattern, self._search_time = schedule.get_followed_pattern(state, settings, self._model_name), now
+
+        def search_root() -> Discovery | None:
+            """A series that was not declared is followed for as long as the root has a snapshot of it."""
+            if pattern and (newest := find_newest_snapshot(self._location, settings.marker, pattern, None)):
+                return Discovery(newest[0], pattern, now)
+            other = None if settings.snapshot_pattern else discover_pattern(self._location, settings.marker)
+            newest = find_newest_snapshot(self._location, settings.marker, other, None) if other else None
+            return Discovery(newest[0], other, now) if other and newest else None
+
+        self._term.searching_models.add(self._model_name)
+        if found := await self._search_timeout.run_call(search_root, settings.interval_seconds):
+            self._term.searching_models.discard(self._model_name)
+        if not (found and self._discovery and found[:2] == self._discovery[:2]):
+            self._discovery = found
+
+    async def _check_hidden_snapshots(self, settings: ScheduleSettings) -> None:
+        state, newest = self._term.state, self._discovery
+        if newest is None or not schedule.is_blocking_snapshot(state, self._model_name, newest):
+            return
+        model = state.get_model(self._model_name)
+        assert model.publication and model.publication.snapshot.time
+        above = model.publication.snapshot.time.value
+        search = partial(find_newest_snapshot, self._location, settings.marker, newest.pattern, above, model.snapshots)
+        if hidden := await self._search_timeout.run_call(search, settings.interval_seconds):
+            raise DetnewtonError(
+                f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
+                f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
+                "`detnewton model reset-watermark`"
+            )
+
+    async def _preload_snapshot(self, settings: ScheduleSettings, snapshot: str) -> None:
+        state = self._term.state
+        model = state.get_model(self._model_name)
+        served_snapshot = model.publication.snapshot.name if model.publication else None
+        if snapshot in (state.preloaded_snapshot, model.schedule.last_snapshot, served_snapshot):
+            return
+        if self._discovery and snapshot in model.snapshots:
+            return
+
+        def check_marker() -> bool:
+            """Workers preload only files that they list themselves, which excludes those of a table."""
+            location = self._location
+            return not detect_table_format(location.root) and has_marker(location, snapshot, settings.marker)
+
+        if not settings.marker or await self._marker_timeout.run_call(check_marker, settings.interval_seconds):
+            await self._term.execute_command(PreloadSnapshot(snapshot))

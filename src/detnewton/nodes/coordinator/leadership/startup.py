@@ -1,0 +1,34 @@
+"""Loads the control state at the start of a leader term."""
+
+import time
+
+from msgspec.structs import replace
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.commands import RestoreCluster
+from detnewton.control.documents import StateDecoder, encode_changes
+from detnewton.control.state import ClusterState
+from detnewton.control.transitions import apply_command
+from detnewton.legacy.importer import delete_legacy_keys, import_state
+from detnewton.nodes.coordinator.reporting.retrain_lookup import read_trained_version
+from detnewton.storage.consensus.store import Condition, Store
+from detnewton.storage.log.entry import Channel
+from detnewton.storage.log.version_log import VersionLog
+
+
+async def load_state(
+    store: Store, log: VersionLog, fence: Condition, config: DeploymentConfig, decoder: StateDecoder
+) -> ClusterState:
+    """The first term of a new, upgraded or restored cluster saves the state under its `cluster_id`."""
+    head = await log.confirm_head()
+    stored = state = decoder.decode_state(log.get_documents()) if log.get_documents() else None
+    if state is None:
+        state = replace(await import_state(store, log, config), cluster_id=log.cluster_id)
+    elif state.cluster_id != log.cluster_id:
+        entries = (log.get_channel(Channel.PUBLISHED, name) for name in (head.models if head else ()))
+        published = {entry.version: await read_trained_version(log, entry) for entry in entries if entry}
+        state = apply_command(state, RestoreCluster(log.cluster_id, published), config, time.time())
+    if state is not stored:
+        await log.save_documents(encode_changes(stored, state), fence)
+        await delete_legacy_keys(store, fence)
+    return state

@@ -1,0 +1,1 @@
+"""The status, problems, retrains and versions that the HTTP API reports."""

@@ -1,0 +1,1 @@
+"""Runs the state machines of retrains, and performs their I/O."""

@@ -1,0 +1,65 @@
+"""The drivers of the retrains that run at once: gives each a slot, and routes the workers' events to them."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+
+from detnewton.formats.settings import TimingSettings
+from detnewton.nodes.coordinator.retrains.driver import MachineDriver
+from detnewton.nodes.transport.hub import Hub
+from detnewton.training.retrain.messages import RejectionReason, Submission, WorkerIdentity, get_retrain_id
+from detnewton.training.scheduler.memory_limits import MemoryLimits
+from detnewton.training.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
+from detnewton.training.scheduler.placement import Placement
+from detnewton.training.scheduler.planning import Planner
+
+
+class Drivers:
+    def __init__(
+        self,
+        hub: Hub,
+        timing: TimingSettings,
+        count_rejection: Callable[[RejectionReason], None],
+        count_root_bytes: Callable[[int], None] | None = None,
+    ) -> None:
+        self._create_driver = partial(
+            MachineDriver, hub, timing=timing, count_rejection=count_rejection, count_root_bytes=count_root_bytes
+        )
+        self._drivers: dict[str, MachineDriver] = {}
+        """By slot."""
+        self.reset()
+
+    def reset(self) -> None:
+        """Forget what the last term has learned."""
+        self._memory_limits, self._placement = MemoryLimits(), Placement()
+        self._planners: dict[str, Planner] = {}
+
+    @contextmanager
+    def open_driver(self, model: str, priority: int = 0) -> Iterator[MachineDriver]:
+        slot = next(name for index in itertools.count() if (name := f"{model}/{index}") not in self._drivers)
+        planner = self._planners.setdefault(slot, Planner(slot, self._memory_limits, self._placement))
+        self._drivers[slot] = self._create_driver(planner, priority=priority)
+        try:
+            yield self._drivers[slot]
+        finally:
+            self._drivers.pop(slot).close()
+
+    def connect_worker(self, identity: WorkerIdentity) -> None:
+        for driver in self._drivers.values():
+            driver.connect_worker(identity)
+
+    def disconnect_worker(self, identity: WorkerIdentity) -> None:
+        if identity.shard is None and self._planners:
+            self._memory_limits.record_departure(identity.name)
+        for driver in self._drivers.values():
+            driver.add_event(lambda members, _: members.disconnect_worker(identity.name))
+
+    def deliver_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission) -> bool:
+        """Return False if its retrain is not running."""
+        retrain_id, is_delivered = get_retrain_id(message), False
+        for driver in self._drivers.values():
+            if driver.machine and driver.machine.assignment.retrain_id == retrain_id:
+                driver.add_event(lambda members, now: members.handle_message(message, now))
+                is_delivered = True
+        return is_delivered

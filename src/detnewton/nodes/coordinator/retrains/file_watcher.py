@@ -1,0 +1,256 @@
+"""A retrain's files: their catalogs, and the confirmation that the storage still holds them."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
+from detnewton.control.state import FileSet, Retrain
+from detnewton.datasets import listing as data_listing
+from detnewton.datasets.snapshots import DataFile
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.catalog import Window
+from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
+from detnewton.formats.splits import FileEntry, Split, SplitSize
+from detnewton.loading.feature_names import find_feature_names, select_schema_files
+from detnewton.nodes.coordinator.inputs.listing import (
+    SLOW_LISTING_SECONDS,
+    build_attempt_spec,
+    build_spec,
+    identify_files,
+)
+from detnewton.nodes.coordinator.inputs.snapshots import (
+    IncompleteSnapshotError,
+    create_location,
+)
+from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot
+from detnewton.nodes.coordinator.inputs.window import WindowListing
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+
+POLL_SECONDS = 1.0
+"""The pause between two listings for a retrain that waits."""
+SCHEMA_TIMEOUT_SECONDS = 2.0
+"""After this time, the leader leaves reading the feature names to the workers."""
+
+
+class FileWatcher:
+    """Call `wait_for_window`, then keep `run` running. No method writes to the store, so any may be cancelled.
+
+    The files are *confirmed* if a listing that started after the last `request_check` has found them unchanged, and
+    no later one has found otherwise. A storage outage neither gives a confirmation nor revokes one.
+    """
+
+    def __init__(self, term: LeaderTerm, retrain: Retrain) -> None:
+        assert retrain.attempt.files is not None
+        self.waiting_reason = ""
+        """Why there is no window yet, or why the last check has not confirmed the files."""
+        self.changed_files: FileSet | None = None
+        """Those of the next attempt, once the window differs from the one that this attempt has fixed."""
+        self.listing: WindowListing | None = None
+        self._term = term
+        self._location = create_location(term.config.snapshots)
+        self._files = retrain.attempt.files
+        self._retrain = retrain
+        self._is_check_requested = asyncio.Event()
+        self._request_count = 0
+        self._deleted_files: list[FileEntry] | None = None
+        """The files of the newest snapshot that are gone, if all others are confirmed. Otherwise None."""
+        self._results = ChangeNotifier()
+
+    async def wait_for_window(self) -> Window | None:
+        """Return the window of the attempt, or None if `changed_files` is set instead."""
+        listing = self._term.lister.get_recent_listing(self._retrain)
+        if listing is not None and identify_files(listing).digest != self._files.digest:
+            listing = None
+        if listing is not None and listing.spec.table_version != self._files.table_version:
+            listing = None
+        if self._files.table_version:
+            return await self._wait_for_table(listing)
+        while listing is None:
+            try:
+                current = await self._list_storage(trusts_cache=True)
+                if current.has_cached_snapshots and identify_files(current).digest != self._files.digest:
+                    current = await self._list_storage()
+                listing = current if self._compare_files(current) else None
+            except DataUnavailableError as error:
+                self._set_waiting_reason(error)
+            if self.changed_files is not None:
+                return None
+            if listing is None:
+                await asyncio.sleep(POLL_SECONDS)
+        self.listing = listing
+        return await self._build_window(listing)
+
+    async def _wait_for_table(self, listing: WindowListing | None) -> Window | None:
+        while self.changed_files is None:
+            try:
+                self.listing = listing or await self._list_storage(table_version=self._files.table_version)
+                if (files := identify_files(self.listing)).digest != self._files.digest:
+                    self.changed_files = files
+                    break
+                window, self.waiting_reason = await self._build_window(self.listing), ""
+                return window
+            except DetnewtonError as error:
+                if self.listing and isinstance(error, InputError):
+                    raise
+                self._set_waiting_reason(error)
+            await self._replace_unreadable_version()
+            await asyncio.sleep(0 if self.changed_files else POLL_SECONDS)
+        return None
+
+    async def _replace_unreadable_version(self) -> None:
+        """Set `changed_files` to the table's latest version, if the log or a file of the attempt's one is deleted."""
+
+        def has_deleted_file(listing: WindowListing, latest: WindowListing) -> bool:
+            paths = {entry.path for item in latest.snapshots for entry in item.files.entries}
+            entries = (entry for item in listing.snapshots for entry in item.files.entries if entry.path not in paths)
+            files = (self.locate_file("", entry) for entry in entries)
+            with translate_read_errors("a file of the table"):
+                return any(file.store.find_file(file.path) is None for file in files)
+
+        with suppress(DetnewtonError):
+            latest, version = await self._list_storage(), self._files.table_version
+            if latest.spec.table_version != version and (
+                self.listing is None or await run_in_daemon_thread(has_deleted_file, self.listing, latest)
+            ):
+                self.changed_files = replace(identify_files(latest), unreadable_version=version)
+
+    async def run(self, is_stalled: Callable[[], bool]) -> None:
+        """Check the files on request, and periodically while `is_stalled()` or the last check has failed."""
+        while True:
+            is_requested = await wait_for_event(self._is_check_requested, POLL_SECONDS)
+            self._is_check_requested.clear()
+            if self._files.table_version:
+                if self.changed_files is None and is_stalled():
+                    await self._replace_unreadable_version()
+            elif self.changed_files is None and (is_requested or self.waiting_reason or is_stalled()):
+                await self._check_files()
+                self._results.notify_waiters()
+
+    def request_check(self) -> None:
+        """Revoke the confirmation, because files were read since. The check runs in the background."""
+        self._request_count += 1
+        self._deleted_files = None
+        self._is_check_requested.set()
+
+    async def wait_until_confirmed(self, is_included: Callable[[FileEntry], bool] = lambda entry: True) -> bool:
+        """Return True once the files are confirmed, or False once `changed_files` is set. There is no timeout.
+
+        `is_included` tells whether the result depends on a file of the newest snapshot. Others may have been deleted.
+        """
+        if self._files.table_version:  # A version is immutable.
+            return self.changed_files is None
+        if self._request_count == 0:
+            self.request_check()
+        while self.changed_files is None:
+            if self._deleted_files is not None and not any(map(is_included, self._deleted_files)):
+                return True
+            await self._results.get_next_change().wait()
+        return False
+
+    def take_restored_snapshots(self) -> list[RestoredSnapshot]:
+        return self._term.lister.take_restored_snapshots(self._retrain.request.model)
+
+    def measure_split(self, snapshot: str, split: Split) -> SplitSize:
+        """Read the size of a split that no worker has loaded. This blocks."""
+        return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.request.settings)
+
+    def locate_file(self, snapshot: str, entry: FileEntry) -> DataFile:
+        return data_listing.locate_file(self._location, snapshot, entry)
+
+    async def _list_storage(self, trusts_cache: bool = False, table_version: str | None = None) -> WindowListing:
+        term, retrain, spec = self._term, self._retrain, build_spec(self._retrain.request)
+        seconds = term.lister.durations.compute_timeout(spec, trusts_cache, SLOW_LISTING_SECONDS)
+        reason = f"waiting for the storage: the listing of {spec.snapshot!r} has taken more than {seconds:.0f} s"
+
+        def report_slow_listing() -> None:
+            self.waiting_reason = self.waiting_reason or reason
+
+        timer = asyncio.get_running_loop().call_later(seconds, report_slow_listing)
+        try:
+            return await term.lister.list_files(
+                term.state, retrain.request, retrain.attempt, trusts_cache=trusts_cache, table_version=table_version
+            )
+        finally:
+            timer.cancel()
+
+    async def _check_files(self) -> None:
+        assert self.listing is not None
+        request_count = self._request_count
+        try:
+            current = await self._list_storage()
+        except DetnewtonError as error:
+            self._set_waiting_reason(error)
+            if isinstance(error, IncompleteSnapshotError | InputError):  # The storage has answered.
+                self._deleted_files = None
+            return
+        deleted_files: list[FileEntry] | None = []
+        if not self._compare_files(current):
+            self._deleted_files = None  # Revoke the confirmation before other tasks can run.
+            deleted_files = await run_in_daemon_thread(_find_deleted_files, self.listing, current)
+        self._deleted_files = deleted_files if request_count == self._request_count else None
+
+    def _compare_files(self, listing: WindowListing) -> bool:
+        """Return whether `listing` has the files of the attempt. If not, set `waiting_reason` or `changed_files`."""
+        self.waiting_reason, files = "", identify_files(listing)
+        if files.digest == self._files.digest:
+            return True
+        if files.file_count < self._files.file_count:  # A rewrite may be in progress, under the old marker.
+            self._set_waiting_reason(
+                f"it has {files.file_count} of the {self._files.file_count} files that it had at the submission; "
+                "restore the others, or submit it again"
+            )
+        else:
+            self.changed_files = files
+        return False
+
+    def _set_waiting_reason(self, cause: Exception | str) -> None:
+        self.waiting_reason = f"{SNAPSHOT_WAIT_PREFIX}{cause}"
+
+    async def _build_window(self, listing: WindowListing) -> Window:
+        spec, entries = build_attempt_spec(self._retrain, listing), listing.snapshots[0].files.entries
+
+        def read_feature_names() -> tuple[list[str], list[str]]:
+            selected = select_schema_files(entries, lambda entry: entry.byte_count, spec.settings)
+            files = [data_listing.locate_file(self._location, spec.snapshot, entry) for entry in selected]
+            return find_feature_names(files, spec.settings.get_data_settings())
+
+        def measure_row_group() -> int:
+            splittable = (entry for entry in entries if entry.is_splittable)
+            if (largest := max(splittable, key=lambda entry: entry.byte_count, default=None)) is None:
+                return 0
+            file = data_listing.locate_file(self._location, spec.snapshot, largest)
+            return data_listing.measure_row_group(file, spec.settings)
+
+        names, unselected_names, byte_count = list[str](), list[str](), 0
+        with suppress(Exception):  # The workers then read the files, and report the cause.
+            async with asyncio.timeout(SCHEMA_TIMEOUT_SECONDS):
+                (names, unselected_names), byte_count = await asyncio.gather(
+                    run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
+                )
+        if not names and listing.snapshots[0].catalog.has_declared_files:  # No worker lists them.
+            names, unselected_names = await run_in_daemon_thread(read_feature_names)
+        catalogs = [snapshot.catalog for snapshot in listing.snapshots]
+        return Window(
+            catalogs=catalogs,
+            feature_names=names or None,
+            unselected_names=unselected_names if names else None,
+            row_group_byte_count=byte_count,
+            site_readers=self._term.config.snapshots.site_readers,
+        )
+
+
+def _list_older_digests(listing: WindowListing) -> list[tuple[str, dict[str, str]]]:
+    return [(snapshot.catalog.digest, snapshot.catalog.change_digests) for snapshot in listing.snapshots[1:]]
+
+
+def _find_deleted_files(submitted: WindowListing, current: WindowListing) -> list[FileEntry] | None:
+    """Return the files that the newest snapshot has lost, or None if the windows differ in any other file."""
+    submitted_files, current_files = (set(listing.snapshots[0].files.entries) for listing in (submitted, current))
+    if _list_older_digests(submitted) != _list_older_digests(current) or not current_files < submitted_files:
+        return None
+    return list(submitted_files - current_files)

@@ -1,0 +1,348 @@
+"""Runs one attempt: starts its state machine, saves its rounds and its outcome, and ends it when it is replaced."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.concurrency.resources import count_cores
+from detnewton.concurrency.tasks import (
+    run_in_background,
+    run_in_daemon_thread,
+    run_until_first_exit,
+    wait_for_event,
+    wait_for_first,
+)
+from detnewton.control.commands import FailAttempt, RegisterShards, SkipSnapshots
+from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
+from detnewton.control.registrations import find_registrations
+from detnewton.control.snapshots import find_failures, find_rate_conflicts
+from detnewton.control.state import Origin, Retrain
+from detnewton.errors import DetnewtonError, InputError, MissingClassError
+from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.formats.splits import FileEntry
+from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files
+from detnewton.nodes.coordinator.inputs.window import WindowListing
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.nodes.coordinator.retrains.driver import MachineDriver
+from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
+from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
+from detnewton.training.retrain.commit import CommitDraft
+from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
+from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.training.retrain.records import Checkpoint, decode_stored
+from detnewton.training.retrain.silence import SilenceHistory
+from detnewton.validation.ledger import (
+    UnfitSnapshotsError,
+    ValidationResult,
+    compute_settings_digest,
+    compute_snapshot_key,
+)
+
+logger = logging.getLogger(__name__)
+
+ACTIVITY_INTERVAL_SECONDS = 0.25
+RENEWAL_YIELD_SECONDS = 1.0
+"""The model's next retrain waits at most this long after a publication for the renewal of the reference."""
+
+
+class RetrainRunner:
+    def __init__(
+        self, term: LeaderTerm, retrain: Retrain, driver: MachineDriver, on_commit: Callable[[Commit], None]
+    ) -> None:
+        self.retrain = retrain
+        self._key = retrain.id, retrain.attempt.number
+        self._term = term
+        self._driver = driver
+        self._on_commit = on_commit
+        self._files: FileWatcher | None = None
+        self._publication: tuple[int, float] | None = None
+        """The published version and its monotonic time, once only the renewal remains."""
+        self._error: Exception | None = None
+        self._delay_time = self._first_round_time = math.inf
+        self._activity_time = -math.inf
+        self._is_confirming = False
+        self._silence = term.silence_histories.pop(self._key, SilenceHistory())
+
+    @property
+    def is_renewing(self) -> bool:
+        return self._publication is not None
+
+    def get_progress(self) -> Progress | None:
+        progress, reason = self._driver.progress, self._files.waiting_reason if self._files else ""
+        if not reason or not (progress is None or self._is_confirming):
+            return progress
+        if progress is not None:
+            return replace(progress, state=RetrainState.DELAYED, reason=reason)
+        return Progress(
+            state=RetrainState.DELAYED,
+            reason=reason,
+            round_number=0,
+            coverage=0.0,
+            awaited_shards=[],
+            shard_errors={},
+            rejections={},
+        )
+
+    async def run(self) -> None:
+        """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued.
+
+        A write must not be cancelled, so each is made here, and everything that waits can be interrupted.
+        """
+        term = self._term
+        files = self._files = FileWatcher(term, self.retrain)
+        decision: CloseRound | Finish | None = None
+        async with run_in_background(self._run_machine(files)):
+            try:
+                while self._is_current():
+                    if self._error is not None:
+                        raise self._error
+                    if observations := self._observe_change():
+                        await term.execute_plan(observations, self.retrain.target)
+                        continue
+                    if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
+                        decision = self._driver.take_decision()
+                    await self._save_registrations()
+                    if isinstance(decision, Finish):
+                        if self.is_renewing:
+                            return
+                        await self._save_outcome(decision.outcome, files)
+                    elif decision is not None and await self._commit_round(decision, files):
+                        decision = None
+                await self._save_registrations()
+                await self._save_silence()
+            except UnfitSnapshotsError as error:
+                assert files.listing is not None
+                await self._skip_snapshots(files.listing, error)
+            except InputError as error:
+                await self._save_input_error(error)
+
+    async def _save_registrations(self) -> None:
+        if registrations := self._driver.take_registrations():
+            await self._term.execute_command(RegisterShards(registrations, self.retrain.request.snapshot))
+
+    def _observe_change(self) -> Observations | None:
+        """Return the observations that end this run: other files, or a delay that makes it yield."""
+        if self.is_renewing:
+            return None
+        if self._files and self._files.changed_files:
+            return Observations(listings={self._key: self._files.changed_files})
+        if (now := time.monotonic()) < self._activity_time + ACTIVITY_INTERVAL_SECONDS:
+            return None
+        delay = self._find_delay()
+        self._delay_time = math.inf if delay is None else min(self._delay_time, now)
+        if delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT:
+            self._activity_time = now
+            return None
+        activity = Activity(delay, max(0.0, now - self._delay_time), max(0.0, now - self._first_round_time))
+        observations = Observations(activities={self.retrain.id: activity})
+        if plan_commands(self._term.state, observations, self._term.config, time.time()):
+            return observations
+        self._activity_time = now
+        return None
+
+    async def _save_input_error(self, error: InputError) -> None:
+        """A missing class gets a verdict if all rows were read. Unlike other errors, it then depends only on them."""
+
+        def has_all_splits(machine: RetrainMachine) -> bool:
+            return (supervisor := machine.members.supervisor) is not None and bool(supervisor.is_included.all())
+
+        verdict, files = None, self.retrain.attempt.files
+        if self._driver.machine is not None:
+            await self._driver.refresh_progress()
+            if isinstance(error, MissingClassError) and files and await self._driver.call_machine(has_all_splits):
+                verdict = ValidationResult(files.snapshot_key, str(error), is_replaced=True)
+        outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
+        await self._term.execute_command(FailAttempt(*self._key, outcome, verdict))
+
+    async def _run_machine(self, files: FileWatcher) -> None:
+        """It writes nothing, so it may be cancelled."""
+        term, retrain, request, attempt = self._term, self.retrain, self.retrain.request, self.retrain.attempt
+        try:
+            next_version = await term.log.get_next_version()
+            arguments = retrain.id, (attempt.version or next_version) - 1, request.model, not request.publish
+            resume, window = await asyncio.gather(
+                term.log.load_resume_state(*arguments, is_head_current=True, baseline_version=request.baseline_version),
+                files.wait_for_window(),
+            )
+            if window is None or files.listing is None:
+                return
+            if not term.config.snapshots.independent_windows:
+                times = {item.snapshot: files.listing.logical_times[item.snapshot] for item in window.catalogs[1:]}
+                if causes := find_rate_conflicts(term.state, request, times):
+                    raise UnfitSnapshotsError(_build_verdicts(files.listing, causes))
+            table_digests, vector_digests = [], []
+            with suppress(DetnewtonError, msgspec.DecodeError):
+                checkpoint = decode_stored(resume.checkpoint or b"", Checkpoint)
+                table_digests, vector_digests = checkpoint.table_digests, checkpoint.list_vector_digests()
+            resume = replace(resume, published_model=await term.log.coefficients.load_ids(resume.published_model))
+            initial_model = await term.log.coefficients.load_ids(request.initial_model)
+            if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
+                initial_model = None if request.settings.warm_start else resume.published_model
+            context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
+            start = RetrainStart(
+                retrain_id=retrain.id,
+                spec=build_attempt_spec(retrain, files.listing),
+                window=window,
+                epoch=term.epoch,
+                registrations=find_registrations(term.state, request.snapshot),
+                age_seconds=max(0.0, time.time() - attempt.submitted_at),
+                attempt=attempt.number,
+                review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),
+                initial_model=initial_model,
+                table_blobs=await term.log.read_blobs(table_digests) or {},
+                vectors=await term.log.read_blobs(vector_digests) or {},
+                thread_count=count_cores(),
+                **msgspec.structs.asdict(resume),
+            )
+            await run_until_first_exit(
+                self._driver.run(RetrainMachine, start, files), files.run(self._is_stalled), self._resume_silence()
+            )
+        except Exception as error:
+            self._error = error
+
+    async def _resume_silence(self) -> None:
+        """Runs until it is cancelled."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._silence.times or self._silence.memory_wait_seconds:
+                self._driver.add_event(lambda members, _: self._silence.resume_times(members))
+
+    async def _save_silence(self) -> None:
+        term = self._term
+        if self._driver.machine is not None and term.state.find_attempt(*self._key):
+            await self._driver.call_machine(lambda machine: self._silence.save_times(machine.members))
+        histories = term.silence_histories | {self._key: self._silence}
+        term.silence_histories = {key: item for key, item in histories.items() if term.state.find_attempt(*key)}
+
+    def _is_current(self) -> bool:
+        if self._publication is None:
+            return self._term.is_running(self.retrain)
+        (version, published_at), machine = self._publication, self._driver.machine
+        published = self._term.state.get_model(self.retrain.request.model).publication
+        if (machine and machine.is_finished) or published is None or published.version > version:
+            return False
+        has_successor = any(retrain.target == self.retrain.target for retrain in self._term.state.list_running())
+        return not has_successor or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
+
+    async def _wait_for_interruption(self) -> None:
+        while self._is_current() and self._error is None and self._observe_change() is None:
+            await asyncio.sleep(self._driver.timer_seconds)
+
+    async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
+        """Return whether the storage still holds the files, other than the missing ones. False if interrupted."""
+        names = set(missing_names)
+
+        def is_included(entry: FileEntry) -> bool:
+            return names.isdisjoint((entry.shard, entry.path))
+
+        self._is_confirming = True
+        if is_confirmed := await wait_for_first(files.wait_until_confirmed(is_included), self._wait_for_interruption()):
+            self._is_confirming = False
+        return bool(is_confirmed)
+
+    async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
+        await self._driver.refresh_progress()
+        files.request_check()  # A file that is being replaced looks invalid.
+        if await self._confirm_files(files, []):
+            if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
+                raise UnfitSnapshotsError(verdicts, is_permanent=False)
+            await self._term.execute_command(FailAttempt(*self._key, outcome))
+
+    def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, ValidationResult]:
+        """Return the older snapshots without which the failed retrain may succeed."""
+        if outcome.damaged_snapshots:
+            return _build_verdicts(listing, outcome.damaged_snapshots)
+        return self._find_failed_snapshots(listing) if outcome.is_input_error and not outcome.shard_errors else {}
+
+    def _find_failed_snapshots(self, listing: WindowListing) -> dict[str, ValidationResult]:
+        if self._term.config.snapshots.independent_windows:
+            return {}
+        request, catalogs = self.retrain.request, (snapshot.catalog for snapshot in listing.snapshots[1:])
+        return find_failures(self._term.state.get_model(request.model), request.settings, catalogs)
+
+    async def _skip_snapshots(self, listing: WindowListing, error: UnfitSnapshotsError) -> None:
+        """Only a snapshot whose own retrain has failed too is replaced by the next older one."""
+        failures, verdicts = self._find_failed_snapshots(listing), {}
+        for name, verdict in error.verdicts.items():
+            verdicts[name] = replace(failures[name], cause=verdict.cause) if name in failures else verdict
+            fields = {"retrain": self.retrain.id, "snapshot": name, "reason": verdict.cause}
+            logger.warning("snapshot skipped", extra=fields)
+        files = identify_files(listing, verdicts)
+        command = SkipSnapshots(*self._key, verdicts, error.is_permanent, error.failed_check, files)
+        await self._term.execute_command(command)
+
+    async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
+        """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
+        start_time = time.monotonic()
+        draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
+        is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
+        while True:
+            async with self._term.lock_writes(self.retrain.target):
+                version = await self._term.log.get_next_version()
+                if not self._is_current():
+                    return False
+                if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
+                    self._term.requested_ids.remove(self.retrain.id)
+                    is_confirmed, needs_check = self.is_renewing, True
+                if is_saved := is_confirmed or draft.record.outcome is None:
+                    await self._save_commit(draft.set_version(version), seconds)
+            if needs_check:
+                needs_check = False
+                files.request_check()  # It overlaps the next rounds. Any earlier, it would delay the next request.
+            if is_saved:
+                return True
+            if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
+                return False
+
+    async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
+        """The next request goes out first, so that the workers compute while the version is saved.
+
+        That is safe: only workers see the unsaved model, the next round cannot commit before this one, and if this one
+        is not saved, the term or the retrain ends and the answers are rejected by their tag. A renewal instead waits,
+        because its Hessians would compete with the publication. See journal/decisions/leader-loop.md.
+        """
+        is_overlapped = draft.record.outcome is None and not self.is_renewing
+        if is_overlapped:
+            await self._driver.call_machine(RetrainMachine.confirm_commit)
+        elif not self.is_renewing:
+            await self._driver.refresh_progress()
+        commit = await run_in_daemon_thread(draft.encode_record, self._term.config.history.max_vector_bytes > 0)
+        if self.is_renewing:
+            await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
+        else:
+            await self._term.save_commit(self.retrain, commit, combine_seconds)
+            self._first_round_time = min(self._first_round_time, time.monotonic())
+        if (
+            self.retrain.request.publish
+            and commit.outcome is not None
+            and commit.outcome.state is RetrainState.PUBLISHED
+        ):
+            self._publication = commit.model.version, time.monotonic()
+        if not is_overlapped:
+            await self._driver.call_machine(RetrainMachine.confirm_commit)
+        self._on_commit(commit)
+
+    def _find_delay(self) -> str | None:
+        """Return the reason if the retrain is delayed."""
+        progress = None if self.is_renewing else self.get_progress()
+        return progress.reason if progress is not None and progress.state is RetrainState.DELAYED else None
+
+    def _is_stalled(self) -> bool:
+        progress = self._driver.progress
+        return self._find_delay() is not None or bool(progress and progress.shard_errors)
+
+
+def _build_verdicts(listing: WindowListing, causes: dict[str, str]) -> dict[str, ValidationResult]:
+    """`causes` are those of the older snapshots of `listing` that cannot be used under its settings."""
+    settings, catalogs = listing.spec.settings, {item.catalog.snapshot: item.catalog for item in listing.snapshots}
+    digest = compute_settings_digest(settings)
+    return {
+        name: ValidationResult(compute_snapshot_key(catalogs[name], settings), cause, settings_digest=digest)
+        for name, cause in causes.items()
+    }

@@ -1,0 +1,208 @@
+"""Numba loops over float32 tiles (see `numerics/layout.py`). All arithmetic is float64.
+
+The innermost loops are written so that LLVM vectorises them; journal/decisions/gradient-kernel.md lists what prevents
+it. Their order of summation depends only on the processor and the array shapes. Indexes are not checked. Call the
+kernels through `numerics/native.py`, which caches their machine code if they neither allocate nor raise.
+"""
+
+import math
+from collections.abc import Callable
+from typing import TypeVar
+
+import numba
+import numpy as np
+
+from detnewton.numerics.jit.intrinsics import prefetch_line
+from detnewton.numerics.layout import (
+    CACHE_LINE_BYTES,
+    COLUMN_GROUP_SIZE,
+    MAX_MARGIN,
+    ROW_GROUP_SIZE,
+)
+
+Function = TypeVar("Function")
+
+_EXP_COEFFICIENTS = tuple(1 / math.factorial(power) for power in range(16))
+_LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
+_LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
+_ROUNDING_ADDEND = 1.5 * 2**52 + 1023
+"""Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
+_GATHER_PREFETCH_COLUMN_COUNT = 4
+
+_OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+
+
+def compile_kernel(*, reorders_sums: bool = False) -> Callable[[Function], Function]:
+    flags = {"contract", "reassoc"} if reorders_sums else {"contract"}
+    decorator: Callable[[Function], Function] = numba.njit(fastmath=flags, **_OPTIONS)
+    return decorator
+
+
+def compile_reproducible_kernel(function: Function) -> Function:
+    """Without fused or reordered operations, the results have the same bits on every processor (P5)."""
+    decorator: Callable[[Function], Function] = numba.njit(fastmath=False, **_OPTIONS)
+    return decorator(function)
+
+
+@compile_kernel()
+def accumulate_gradients(
+    tiles: np.ndarray,
+    error_tiles: np.ndarray,
+    is_used: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray,
+    offsets: np.ndarray,
+    point_pairs: np.ndarray,
+    scratch: np.ndarray,
+    sums: np.ndarray,
+    margins: np.ndarray,
+) -> None:
+    """Add the weighted gradient and loss of each point to `sums`, (pair_count, 2, dimension + 1).
+
+    The two points of `point_pairs[p]` share the conversion to float64. A point has a coefficient for each column of
+    `tiles`, then of `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
+    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
+    (pair_count, 2, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
+    `is_used` says which groups of those columns the model has. The others are skipped.
+    """
+    tile_count, column_count, row_count = tiles.shape
+    for t in range(tile_count):
+        for p in range(len(point_pairs)):
+            for k in range(2):
+                for i in range(row_count):
+                    scratch[k, i] = offsets[np.uint64(t * row_count + i)] + point_pairs[p, k, -1]
+            for part in range(2):
+                tile = error_tiles[t] if part else tiles[t]
+                _add_margins(tile, part * column_count, is_used, point_pairs[p], scratch)
+            for k in range(2):
+                for i in range(row_count):
+                    margins[p, k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
+                _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p, k])
+            for part in range(2):
+                tile = error_tiles[t] if part else tiles[t]
+                _add_column_products(tile, part * column_count, is_used, scratch, sums[p])
+
+
+@compile_kernel()
+def _add_margins(
+    tile: np.ndarray, first_column: int, is_used: np.ndarray, points: np.ndarray, margins: np.ndarray
+) -> None:
+    """Also prefetch the first three quarters of the next tile, at an even rate."""
+    for group in range(len(tile) // COLUMN_GROUP_SIZE):
+        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
+            continue
+        a0, a1, a2, a3 = points[0, k], points[0, k + 1], points[0, k + 2], points[0, k + 3]
+        b0, b1, b2, b3 = points[1, k], points[1, k + 1], points[1, k + 2], points[1, k + 3]
+        for row_group in range(tile.shape[1] // ROW_GROUP_SIZE):
+            first_cell = j * tile.shape[1] + row_group * ROW_GROUP_SIZE * COLUMN_GROUP_SIZE
+            _prefetch_cells(tile, tile.size + first_cell * 3 // 4, ROW_GROUP_SIZE * COLUMN_GROUP_SIZE * 3 // 4)
+            for n in range(ROW_GROUP_SIZE):
+                i = np.uint64(row_group * ROW_GROUP_SIZE + n)
+                x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
+                margins[0, i] = margins[0, i] + a0 * x0 + a1 * x1 + a2 * x2 + a3 * x3
+                margins[1, i] = margins[1, i] + b0 * x0 + b1 * x1 + b2 * x2 + b3 * x3
+
+
+@compile_kernel(reorders_sums=True)
+def _add_column_products(
+    tile: np.ndarray, first_column: int, is_used: np.ndarray, residuals: np.ndarray, sums: np.ndarray
+) -> None:
+    """Also prefetch the last quarter of the next tile."""
+    for group in range(len(tile) // COLUMN_GROUP_SIZE):
+        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
+            continue
+        _prefetch_cells(tile, (7 * tile.size + j * tile.shape[1]) // 4, tile.shape[1])
+        a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = 0.0
+        for i in range(tile.shape[1]):
+            x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
+            r, s = residuals[0, i], residuals[1, i]
+            a0, a1, a2, a3 = a0 + r * x0, a1 + r * x1, a2 + r * x2, a3 + r * x3
+            b0, b1, b2, b3 = b0 + s * x0, b1 + s * x1, b2 + s * x2, b3 + s * x3
+        for n in range(COLUMN_GROUP_SIZE):
+            sums[0, np.uint64(k + n)] += (a0, a1, a2, a3)[n]
+            sums[1, np.uint64(k + n)] += (b0, b1, b2, b3)[n]
+
+
+@compile_kernel()
+def _prefetch_cells(tile: np.ndarray, first_cell: int, cell_count: int) -> None:
+    """`first_cell` is a flat index, and may be past the end of `tile`."""
+    start = np.int64(tile.ctypes.data) + first_cell * tile.itemsize
+    for line in range(cell_count * tile.itemsize // CACHE_LINE_BYTES):
+        prefetch_line(start + line * CACHE_LINE_BYTES)
+
+
+@compile_kernel(reorders_sums=True)
+def _replace_margins_by_residuals(
+    margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, first_row: int, sums: np.ndarray
+) -> None:
+    residual_sum = loss_sum = 0.0
+    for i in range(len(margins)):
+        row = np.uint64(first_row + i)
+        residual, loss = evaluate_row(margins[i], labels[row])
+        margins[i] = weights[row] * residual
+        residual_sum += margins[i]
+        loss_sum += weights[row] * loss
+    sums[-2] += residual_sum
+    sums[-1] += loss_sum
+
+
+@compile_kernel()
+def evaluate_row(margin: float, label: float) -> tuple[float, float]:
+    """Return the residual and the loss. Nothing overflows or cancels. `math.exp` would prevent vectorisation."""
+    # From here on, `label` is the share of the class that the margin predicts to be the rarer one.
+    sign, label = (-1.0, 1.0 - label) if margin > 0 else (1.0, 1.0 * label)
+    # exp(-|margin|) = 2 ** k * exp(r), with |r| <= ln(2) / 2.
+    rounded = _ROUNDING_ADDEND - abs(margin) * (1 / math.log(2))
+    negative_k = _ROUNDING_ADDEND - rounded
+    r = negative_k * _LN2_HIGH - abs(margin) + negative_k * _LN2_LOW
+    power_of_two = float(np.int64(np.float64(rounded).view(np.int64) << 52).view(np.float64))
+    exponential = 0.0 if abs(margin) > MAX_MARGIN else power_of_two * _evaluate_polynomial(_EXP_COEFFICIENTS, r)
+    # log(1 + exponential) = 2 * atanh(z).
+    z = exponential / (2.0 + exponential)
+    loss = (0.0 if label == 0 else label * abs(margin)) + z * _evaluate_polynomial(_LOG1P_COEFFICIENTS, z * z)
+    return sign * ((1.0 - label) * exponential - label) / (1.0 + exponential), loss
+
+
+@compile_kernel()
+def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
+    """Return the sum of `c[n] * x ** n` for 16 coefficients. A loop here would prevent the caller's vectorisation."""
+    high = c[8] + x * (c[9] + x * (c[10] + x * (c[11] + x * (c[12] + x * (c[13] + x * (c[14] + x * c[15]))))))
+    middle = c[4] + x * (c[5] + x * (c[6] + x * (c[7] + x * high)))
+    return c[0] + x * (c[1] + x * (c[2] + x * (c[3] + x * middle)))
+
+
+@compile_kernel()
+def gather_rows(
+    tiles: np.ndarray,
+    positions: np.ndarray,
+    rows: np.ndarray,
+    factors: np.ndarray,
+    multipliers: np.ndarray,
+    addends: np.ndarray,
+    output: np.ndarray,
+) -> None:
+    """Set `output[j, k] = factors[k] * (multipliers[j] * (column positions[j] of row rows[k]) + addends[j])`.
+
+    `rows` is strictly increasing.
+    """
+    row_count, start = tiles.shape[2], 0
+    while start < len(rows):
+        t, stop = rows[start] // row_count, start + 1
+        while stop < len(rows) and rows[stop] < (t + 1) * row_count:
+            stop += 1
+        first = rows[start] - t * row_count
+        is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
+        for j in range(len(multipliers)):
+            column, multiplier, addend = tiles[t, positions[j]], multipliers[j], addends[j]
+            _prefetch_cells(tiles[t], (positions[j] + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
+            if is_contiguous:
+                for n in range(stop - start):
+                    k = np.uint64(start + n)
+                    output[j, k] = factors[k] * (multiplier * column[np.uint64(first + n)] + addend)
+            else:
+                for n in range(stop - start):
+                    k = np.uint64(start + n)
+                    output[j, k] = factors[k] * (multiplier * column[np.uint64(rows[k] - t * row_count)] + addend)
+        start = stop

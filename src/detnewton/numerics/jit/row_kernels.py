@@ -1,0 +1,37 @@
+"""Numba loops over a slice's rows. `kernels.py` states the conventions.
+
+Each replaces several NumPy calls, at each of which threads would hand over the GIL. See
+journal/measurements/train-roofline.md.
+"""
+
+import numpy as np
+
+from detnewton.numerics.jit.kernels import compile_kernel, evaluate_row
+from detnewton.numerics.layout import MAX_MARGIN
+
+
+@compile_kernel()
+def measure_movement(margins: np.ndarray, other_margins: np.ndarray, weights: np.ndarray, output: np.ndarray) -> None:
+    """Set `output[0]` to the bits of the largest float32 difference in a row of positive weight. Integers vectorise."""
+    largest = np.int32(0)
+    for i in range(len(weights)):
+        bits = np.float32(abs(margins[i] - other_margins[i])).view(np.int32)
+        largest = max(largest, bits if weights[i] > 0 else np.int32(0))
+    output[0] = largest
+
+
+@compile_kernel()
+def compute_curvatures(margins: np.ndarray, weights: np.ndarray, curvatures: np.ndarray) -> None:
+    for i in range(len(weights)):
+        probability, _ = evaluate_row(-abs(np.float64(margins[i])), 0.0)
+        curvatures[i] = weights[i] * probability * (1 - probability) * (abs(margins[i]) < MAX_MARGIN)
+
+
+@compile_kernel()
+def mark_extreme_rows(tiles: np.ndarray, columns: np.ndarray, bounds: np.ndarray, is_marked: np.ndarray) -> None:
+    """Mark each row that has a cell outside `bounds[0, j]` to `bounds[1, j]`, for a `j` in `columns`."""
+    for t in range(len(tiles)):
+        for k in range(len(columns)):
+            cells, low, high = tiles[t, columns[k]], bounds[0, columns[k]], bounds[1, columns[k]]
+            for i in range(len(cells)):
+                is_marked[np.uint64(t * len(cells) + i)] |= (cells[i] < low) | (cells[i] > high)

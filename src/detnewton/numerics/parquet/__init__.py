@@ -1,1 +1,0 @@
-"""Numba kernels that decode the common kinds of Parquet pages. See journal/parquet-decoder.md."""

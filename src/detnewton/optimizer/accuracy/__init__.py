@@ -1,0 +1,1 @@
+"""Verified convergence, and the rounding errors that limit it."""

@@ -1,0 +1,1 @@
+"""The sums and samples that workers compute for the metrics and for `validation`."""

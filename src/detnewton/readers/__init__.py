@@ -1,0 +1,1 @@
+"""Readers of data files, and the conversion of their columns to validated arrays."""

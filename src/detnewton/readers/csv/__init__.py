@@ -1,0 +1,1 @@
+"""CSV files: their dialects, headers and rows."""

@@ -1,0 +1,49 @@
+"""Reads the columns of id fields from a span, for training and for `predict`."""
+
+from collections.abc import Iterable, Iterator
+
+import pyarrow as pa
+
+from detnewton.errors import CellError
+from detnewton.model.arrow_arrays import mask_column
+from detnewton.model.encoding import IdColumn
+from detnewton.model.ids.cells import IdCells
+from detnewton.model.ids.fields import FieldEntries, convert_id_column
+from detnewton.readers import cells
+from detnewton.readers.csv.header import ENCODING_ADVICE
+from detnewton.readers.table_file import RowSpan, read_column_parts
+
+
+def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
+    """Yield `convert_id_column` of consecutive rows. The cells of unselected rows are null."""
+    for name, part, stored in read_column_parts(span, [column.name]):
+        if (is_selected := part.is_selected) is not None:
+            stored = mask_column(stored, is_selected)
+        try:
+            if column.edges is not None:
+                stored = cells.convert_column(stored, name, part, allows_missing=True)
+            elif part.text_source:
+                _check_utf8(stored)
+            yield convert_id_column(column, stored)
+        except CellError as error:
+            raise cells.describe_cell(name, part, error.row_index, str(error)) from None
+
+
+def _check_utf8(column: pa.ChunkedArray) -> None:
+    try:
+        column.validate(full=True)
+    except pa.ArrowInvalid:
+        for index, text in enumerate(column.cast(pa.large_binary()).to_pylist()):
+            if text and text.decode(errors="ignore").encode() != text:
+                raise CellError(index, f"{text[:80]!r} is not UTF-8: {ENCODING_ADVICE}") from None
+        raise
+
+
+def count_list_entries(span: RowSpan, stored_names: Iterable[str]) -> int:
+    """Return a bound on the elements of columns of lists or vectors, without decoding them."""
+    if (pages := span.pages) is None:
+        return sum(column.nbytes for column in span.read_columns(list(stored_names))) // 4
+    groups = list(map(pages.layout.metadata.row_group, pages.row_groups))
+    leaves = [pages.layout.leaf_indexes[name] for name in stored_names]
+    count = sum(max(group.column(index).num_values for index in indexes) for group in groups for indexes in leaves)
+    return int(count * span.row_count // sum(group.num_rows for group in groups))

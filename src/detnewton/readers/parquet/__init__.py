@@ -1,0 +1,1 @@
+"""Parquet files: their footers, byte ranges and pages."""

@@ -1,0 +1,1 @@
+"""Numba kernels that decode the common kinds of Parquet pages. See journal/decisions/parquet-decoder.md."""

@@ -1,0 +1,325 @@
+"""Reads the column chunks of a Parquet file for the page decoder in `readers.parquet.kernels`."""
+
+import itertools
+import math
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.model.struct_fields import FieldPath, get_column
+from detnewton.numerics.native import call_kernel
+from detnewton.readers.parquet.kernels.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
+from detnewton.readers.parquet.span_input import SpanInput
+from detnewton.readers.stores.data_file import DataFile
+from detnewton.readers.stores.downloads import ByteRange
+
+_SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
+"""Thrift field ids: `type`, `repetition_type` and `num_children`."""
+_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
+"""`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
+_PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
+"""Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
+_MIN_CHUNK_METADATA_BYTES = 8
+_DICTIONARY_PAGE = 2
+_OPTIONAL = 1
+_TRAILER_BYTES = 8
+_MAX_GAP_BYTES = 2**16
+"""Reading such a gap costs less than another read."""
+_STREAM_BUFFER_BYTES = 4 * 2**20
+_TEXT_BATCH_ROW_COUNT = 1024
+"""The most cells of text that are decoded at once. Writers check a page's size at such intervals."""
+_TEXT_BATCH_BYTES = 4 * 2**20
+_TEXT_BATCH_GROWTH = 8
+_LARGE_CHUNK_BYTES = 16 * 2**20
+_LARGE_NUMERIC_PAGE_BYTES = 32 * 2**20
+"""A smaller one fits in a decoding thread's buffers."""
+_PAGE_HEADER_BYTES = 2**14, 2**24
+"""What is read first, and Arrow's limit. A header is long if its statistics have long cells."""
+_PAGE_COPY_COUNT = 4
+"""Of a page that is decoded whole: as it is stored and decompressed, and its values, whose buffer grows by doubling."""
+
+
+class _Page(NamedTuple):
+    is_dictionary: bool
+    size: int
+    stored_size: int
+    """0 unless it is compressed."""
+    value_count: int
+
+
+@dataclass
+class ParquetLayout:
+    file: DataFile
+    tail: bytes
+    """The file's last bytes, with its footer."""
+    metadata: pq.FileMetaData
+    leaf_indexes: dict[str, list[int]]
+    field_paths: dict[str, FieldPath] = field(default_factory=dict)
+    _jobs: np.ndarray | None = None
+    _uncompressed_sizes: np.ndarray | None = None
+    _null_counts: np.ndarray | None = None
+
+    def get_jobs(self) -> np.ndarray:
+        """Return a `Job` for each row group and leaf column, with a file offset as its source.
+
+        `IS_DECODED` is 0 if the footer already shows that the kernel would refuse it, whatever its nulls.
+        """
+        if self._jobs is None:
+            self._jobs = self._build_jobs()
+        return self._jobs
+
+    def get_chunk_sizes(self, row_groups: Sequence[int], leaf: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the value counts and the uncompressed sizes of a column's chunks, as floats. Unknown ones are 0."""
+        row_counts = self.get_jobs()[row_groups, leaf, Job.ROW_COUNT].astype(float)
+        sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
+        return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
+
+    def find_null_chunks(self, row_groups: Sequence[int], leaves: np.ndarray) -> np.ndarray:
+        """Return whether the footer counts a null, by row group and by leaf."""
+        shape = self.get_jobs().shape[:2]
+        return (np.zeros(shape) if self._null_counts is None else self._null_counts)[row_groups][:, leaves] > 0
+
+    def list_chunk_ranges(self, row_groups: list[int], names: list[str]) -> list[ByteRange]:
+        """Return the ranges that Arrow reads for the columns `names` of `row_groups`, in sorted order."""
+        if not (leaves := [index for name in names for index in self.leaf_indexes.get(name, [])]):
+            return []
+        jobs = self.get_jobs()[row_groups][:, leaves]
+        starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
+        return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))
+
+    def measure_text_pages(self, row_groups: list[int], name: str, report_progress: Callable[[], None]) -> int:
+        """Return the memory for decoding the pages of a categorical column, or 0 if they are small.
+
+        A data page of many cells is decoded in batches, which copy little of it. The dictionary is held meanwhile.
+        """
+        leaf = self.leaf_indexes[name][0]
+        row_counts, sizes = self.get_chunk_sizes(row_groups, leaf)
+        batch_byte_count = max(map(_count_batch_bytes, sizes * (sizes > _LARGE_CHUNK_BYTES), row_counts), default=0)
+        byte_counts = [batch_byte_count]
+        for chunk_pages in self._read_large_chunks(row_groups, [leaf], _LARGE_CHUNK_BYTES, report_progress):
+            pages = [page for page in chunk_pages if page.size > _TEXT_BATCH_BYTES]
+            dictionary_size = sum(page.size for page in pages if page.is_dictionary)
+            data_byte_counts = [
+                max(page.size + page.stored_size, _count_batch_bytes(page.size, page.value_count))
+                for page in pages
+                if not page.is_dictionary
+            ]
+            data_byte_count = max([batch_byte_count, *data_byte_counts])
+            byte_counts += _PAGE_COPY_COUNT * dictionary_size, dictionary_size + data_byte_count
+        return int(max(byte_counts))
+
+    def measure_numeric_pages(
+        self, row_groups: list[int], names: Iterable[str], report_progress: Callable[[], None]
+    ) -> int:
+        """Return the memory for the largest page of these columns, or 0 if a thread's buffers hold it."""
+        leaves = [leaf for name in names for leaf in self.leaf_indexes[name]]
+        byte_counts = (
+            page.size * (1 + page.is_dictionary) + page.stored_size  # A dictionary's values are copied.
+            for pages in self._read_large_chunks(row_groups, leaves, _LARGE_NUMERIC_PAGE_BYTES, report_progress)
+            for page in pages
+            if page.size > _LARGE_NUMERIC_PAGE_BYTES
+        )
+        return max(byte_counts, default=0)
+
+    def _read_large_chunks(
+        self, row_groups: list[int], leaves: list[int], min_size: int, report_progress: Callable[[], None]
+    ) -> Iterator[list[_Page]]:
+        """Yield the pages of each chunk above `min_size` bytes.
+
+        Each header of a remote file takes a serial request, so the largest chunk's first page stands for the others.
+        """
+        self.get_jobs()
+        if self._uncompressed_sizes is None:
+            return
+        sizes, max_count = self._uncompressed_sizes[row_groups][:, leaves], None if self.file.is_local else 1
+        indexes = np.argwhere(sizes > min_size)[np.argsort(-sizes[sizes > min_size], kind="stable")]
+        for row, column in indexes[:max_count]:
+            yield list(itertools.islice(self._read_pages(row_groups[row], leaves[column], min_size), max_count))
+            report_progress()
+
+    def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
+        """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""
+        job, remaining_size = self.get_jobs()[row_group, leaf], int(self.get_chunk_sizes([row_group], leaf)[1][0])
+        start, is_compressed = int(job[Job.SOURCE_ADDRESS]), bool(job[Job.CODEC] != Codec.UNCOMPRESSED)
+        with self.file.open_metadata_input() as source:
+            headers = _read_page_headers(source, start, min(start + int(job[Job.BYTE_COUNT]), self.file.size))
+            for page_type, size, stored_size, *value_counts in headers:
+                size = min(size, remaining_size)
+                yield _Page(
+                    page_type == _DICTIONARY_PAGE, size, min(stored_size, size) * is_compressed, max(value_counts)
+                )
+                if (remaining_size := remaining_size - size) <= min_byte_count:
+                    return
+
+    def _build_jobs(self) -> np.ndarray:
+        """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
+        footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
+        footer = np.frombuffer(self.tail, np.uint8)[-footer_bytes:]
+        shape = metadata.num_row_groups, metadata.num_columns
+        jobs = np.zeros((*shape, len(Job)), np.int64)
+        elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
+        types, repetitions, _ = elements[(elements[:, 0] != ABSENT) & (elements[:, 2] <= 0)].T
+        chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
+        if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
+            return jobs
+        chunk_types, *values, self._null_counts = chunks.T.reshape(-1, *shape)
+        codecs, row_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets = values
+        starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
+        fields = jobs.transpose(2, 0, 1)
+        fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
+        fields[Job.PHYSICAL_TYPE], fields[Job.MAX_DEFINITION_LEVEL] = types, repetitions == _OPTIONAL
+        if self.field_paths:
+            fields[Job.MAX_DEFINITION_LEVEL] = [column.max_definition_level for column in metadata.schema]
+        is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (chunk_types == types)
+        fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
+        return jobs
+
+
+@dataclass(frozen=True)
+class SpanPages:
+    """Consecutive row groups, which start at row `first_row` of their file."""
+
+    layout: ParquetLayout
+    row_groups: list[int]
+    first_row: int
+    input: SpanInput
+    names: list[str]
+    """The stored columns that may be read."""
+
+    def list_chunk_ranges(self) -> list[ByteRange]:
+        return self.layout.list_chunk_ranges(self.row_groups, self.names)
+
+    def plan_jobs(self, names: Sequence[str | None], rows: range, *, allows_nulls: bool = False) -> np.ndarray:
+        """Return the jobs that decode `rows`, by row group and by name. The name None has `IS_DECODED` 0."""
+        leaves = np.array([-1 if name is None else self.layout.leaf_indexes.get(name, [-1])[0] for name in names])
+        row_counts = np.array([[self.layout.metadata.row_group(index).num_rows] for index in self.row_groups])
+        first_rows = self.first_row + row_counts.cumsum(axis=0) - row_counts
+        jobs = self.layout.get_jobs()[self.row_groups][:, leaves]
+        jobs[:, :, Job.IS_DECODED] &= (
+            (leaves >= 0) & (jobs[:, :, Job.ROW_COUNT] == row_counts) & (row_counts.min() >= 0)
+        )
+        if not allows_nulls:
+            jobs[:, :, Job.IS_DECODED] &= ~self.layout.find_null_chunks(self.row_groups, leaves)
+        jobs[:, :, Job.START_ROW] = np.maximum(rows.start - first_rows, 0)
+        jobs[:, :, Job.STOP_ROW] = np.minimum(rows.stop - first_rows, row_counts)
+        return np.asarray(jobs[jobs[:, 0, Job.START_ROW] < jobs[:, 0, Job.STOP_ROW]])
+
+    def read_chunks(self, jobs: np.ndarray) -> list[pa.Buffer]:
+        """Replace the file offsets in `jobs` by addresses, which are valid as long as the returned buffers."""
+        offsets = jobs[:, :, Job.SOURCE_ADDRESS]
+        order = offsets.argsort(axis=None)
+        starts = offsets.ravel()[order]
+        stops = np.maximum.accumulate(starts + jobs[:, :, Job.BYTE_COUNT].ravel()[order])
+        max_gap = _MAX_GAP_BYTES * self.layout.file.is_local  # A remote file may not have requested a gap.
+        is_merged = starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], max_gap)
+        bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
+        starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
+        buffers = self.input.read_ranges(list(zip(starts.tolist(), stops.tolist(), strict=True)))
+        offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
+        return buffers
+
+    def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
+        """Yield a column in batches of `row_count` rows, without holding its whole chunk."""
+        return (batch for _, batch in self._decode_batches(name, row_count))
+
+    def read_text_batches(self, name: str, max_row_count: int) -> Iterator[pa.Array] | None:
+        """Return a column of text in batches of bounded size, or None if it is small even if every cell is the longest.
+
+        Small chunks are decoded as dictionaries, which repeat no cell. Otherwise each batch sizes the next.
+        """
+        row_counts, sizes = self.layout.get_chunk_sizes(self.row_groups, self.layout.leaf_indexes[name][0])
+        if row_counts @ sizes <= _LARGE_CHUNK_BYTES:
+            return None
+        is_small = sizes.sum() <= _TEXT_BATCH_BYTES and row_counts.sum() <= max_row_count
+        return self._decode_text(name, max_row_count if is_small else 0)
+
+    def _decode_text(self, name: str, dictionary_row_count: int) -> Iterator[pa.Array]:
+        dictionaries = []
+        if dictionary_row_count:
+            # Arrow cannot decode the delta encodings as dictionaries. Any other error recurs below.
+            with suppress(OSError, NotImplementedError):
+                leaves = self.layout.leaf_indexes[name]
+                dictionaries = [
+                    batch for _, batch in self._decode_batches(name, dictionary_row_count, read_dictionary=leaves)
+                ]
+        if dictionaries:  # Unlike the reader, `from_arrays` validates the indices.
+            yield from (pa.DictionaryArray.from_arrays(batch.indices, batch.dictionary) for batch in dictionaries)
+            return
+        for reader, batch in self._decode_batches(name, _TEXT_BATCH_GROWTH):
+            growth = min(_TEXT_BATCH_BYTES / (batch.get_total_buffer_size() + 1), _TEXT_BATCH_GROWTH)
+            reader.set_batch_size(min(math.ceil(growth * max(len(batch), 1)), _TEXT_BATCH_ROW_COUNT))
+            yield batch
+
+    def _decode_batches(
+        self, name: str, row_count: int, **options: object
+    ) -> Iterator[tuple[pq.ParquetReader, pa.Array]]:
+        metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
+        with self.input.open_input() as source:
+            reader = pq.ParquetReader()
+            options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
+            reader.open(source, metadata=metadata, **options)
+            for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
+                yield reader, get_column(batch, self.layout.field_paths, name)
+
+
+def _count_batch_bytes(size: float, cell_count: float) -> float:
+    """Return the memory for decoding one batch of `cell_count` texts that have `size` bytes, or 0 if it is small."""
+    batch_size = size * _TEXT_BATCH_ROW_COUNT / max(cell_count, _TEXT_BATCH_ROW_COUNT)
+    return _PAGE_COPY_COUNT * batch_size if batch_size > _TEXT_BATCH_BYTES else 0
+
+
+def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator[list[int]]:
+    """Yield `_PAGE_FIELDS` of each page in `range(start, stop)`. An invalid header is left for Arrow to report."""
+    while 0 < start < stop:
+        for max_byte_count in _PAGE_HEADER_BYTES:
+            content = np.frombuffer(source.read_at(min(max_byte_count, stop - start), start), np.uint8)
+            headers, header_size = _read_struct(content, (), _PAGE_FIELDS, 1)
+            if len(headers):
+                break
+        if not len(headers) or headers[0, 1:3].min() < 0:
+            return
+        yield headers[0].tolist()
+        start += header_size + int(headers[0, 2])
+
+
+def may_have_large_pages(footer: bytes) -> bool:
+    """If not, `ParquetLayout` measures no page. This is much faster than opening the file with Arrow."""
+    sizes = _read_records(
+        np.frombuffer(footer, np.uint8), _CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
+    )
+    return not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
+
+
+def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
+    """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
+
+    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses
+    only the fields that follow, whose ids are therefore lower by 3.
+    """
+    pattern = rb"\x19\x18[\x80-\xff]*[\x00-\x7f]%b(?=\x15)" % re.escape(name.encode())
+    for match in re.finditer(pattern, footer, re.IGNORECASE):
+        remainder = np.frombuffer(footer, np.uint8, offset=match.end())
+        for size, *offsets in _read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
+            yield min((offset for offset in offsets if offset > 0), default=0), size
+
+
+def _read_records(
+    footer: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
+) -> np.ndarray:
+    return _read_struct(footer, record, fields, max_count)[0]
+
+
+def _read_struct(
+    content: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
+) -> tuple[np.ndarray, int]:
+    """Return the records of the Thrift struct at the start of `content`, and its size in bytes."""
+    paths = np.array([encode_path(*record, *field) for field in fields])
+    records, count = np.empty((max_count, len(fields)), np.int64), np.empty(2, np.int64)
+    call_kernel("read_footer", content, encode_path(*record), paths, np.empty(STACK_SHAPE, np.int64), records, count)
+    return records[: max(count[0], 0)], int(count[1])

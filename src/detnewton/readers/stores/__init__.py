@@ -1,0 +1,1 @@
+"""The bytes of files on local disks and in object stores."""

@@ -1,0 +1,181 @@
+"""The store that a path or a URI names, and the stores other than S3."""
+
+import os
+import re
+import stat
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import lru_cache
+from urllib.parse import SplitResult, urlsplit
+
+from pyarrow import fs
+
+from detnewton.errors import InputError
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import get_format, sort_names
+from detnewton.readers.stores.data_file import DataFile, Directory, FileStore, build_tree
+
+URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
+_AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
+_AZURE_VERSION_SECONDS = 1.25
+"""The resolution of its modification times, plus the permitted clock skew."""
+_BLOCK_BYTES = 8 * 2**20
+_LOCAL_BLOCK_BYTES = 2**20
+"""Each stalled read holds one block, and all of them may resume at once."""
+
+
+@contextmanager
+def _translate_arrow_errors() -> Iterator[None]:
+    """Arrow quotes Azure's URLs with their SAS token, and reports Azure's refusals as a plain `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        message = _URL_QUERY.sub(r"\1", str(error))
+        if refusal := _AZURE_REFUSAL.search(message):
+            raise PermissionError(f"access is denied: {refusal[0]}") from None
+        if message != str(error):
+            raise (ConnectionError if type(error) is OSError else type(error))(message) from None
+        raise
+
+
+class _ArrowStore(FileStore):
+    def __init__(self, filesystem: fs.FileSystem) -> None:
+        self._filesystem = filesystem
+
+    @_translate_arrow_errors()
+    def find_file(self, path: str) -> DataFile | None:
+        return self._create_file(self._filesystem.get_file_info(path))
+
+    def list_directory(self, path: str) -> Directory:
+        return self._list_entries(path, is_recursive=False)[path]
+
+    def list_tree(self, path: str) -> Callable[[str], Directory]:
+        if (file := self.find_file(path)) and file.size:
+            raise NotADirectoryError(path)
+        return self._list_entries(path, is_recursive=True).__getitem__
+
+    @_translate_arrow_errors()
+    def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
+        """For an absent directory of GCS, Arrow would raise the same plain `OSError` as for an outage."""
+        entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
+        if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
+            raise FileNotFoundError(f"no object has the prefix {path}/")
+        if self._filesystem.type_name == "abfs":
+            # Azure states whole seconds, so a file's version identifies its content only once that second has passed.
+            newest_seconds = max((entry.mtime_ns or 0 for entry in entries), default=0) / 1e9
+            time.sleep(min(max(newest_seconds + _AZURE_VERSION_SECONDS - time.time(), 0), _AZURE_VERSION_SECONDS))
+        return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
+
+    def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
+        block_bytes = _LOCAL_BLOCK_BYTES if self.is_local else _BLOCK_BYTES
+        with _translate_arrow_errors(), self._filesystem.open_input_file(file.path) as source:
+            for offset in range(start, stop, block_bytes):
+                yield memoryview(source.read_at(min(block_bytes, stop - offset), offset))
+
+    @_translate_arrow_errors()
+    def write_file(self, path: str, content: bytes) -> None:
+        """An object store commits an upload as a whole, and Azure cannot rename a blob."""
+        temporary_path = path if self._filesystem.type_name in ("gcs", "abfs") else f"{path}.{uuid.uuid4().hex}"
+        with self._filesystem.open_output_stream(temporary_path) as sink:
+            sink.write(content)
+        if temporary_path != path:
+            self._filesystem.move(temporary_path, path)
+
+    def _create_file(self, entry: fs.FileInfo) -> DataFile | None:
+        if not entry.is_file:
+            return None
+        time_ns = entry.mtime_ns or 0
+        return DataFile(self, entry.path, entry.size, time_ns, get_format(entry.base_name), str(time_ns))
+
+
+class _GcsStore(_ArrowStore):
+    """See journal/decisions/gcs-and-azure.md."""
+
+    def __init__(self, filesystem: fs.FileSystem, uri: SplitResult) -> None:
+        from detnewton.readers.stores.gcs_prefixes import PrefixLister
+
+        super().__init__(filesystem)
+        self._lister = None
+        with suppress(NotImplementedError):
+            self._lister = PrefixLister(uri)
+
+    def list_directory(self, path: str) -> Directory:
+        if self._lister is None:
+            return self._list_entries(path, is_recursive=True)[path]
+        return super().list_directory(path) | dict.fromkeys(self._lister.list_subdirectories(path))
+
+
+class _LocalStore(_ArrowStore):
+    is_local = True
+
+    def find_file(self, path: str) -> DataFile | None:
+        try:
+            status = os.stat(path.encode())
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        return self._describe_status(path, status) if stat.S_ISREG(status.st_mode) else None
+
+    def list_directory(self, path: str) -> Directory:
+        """Arrow would omit dangling symbolic links, whose rows would then be left out of the snapshot unnoticed."""
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            # Objects that are created in sorted order spare every later pass over them its cache misses.
+            names = map(bytes.decode, sort_names(os.listdir(path.encode())))
+            return {name: self._describe_entry(descriptor, path, name) for name in names}
+        finally:
+            os.close(descriptor)
+
+    def list_tree(self, path: str) -> Callable[[str], Directory]:
+        if not stat.S_ISDIR(os.stat(path.encode()).st_mode):
+            raise NotADirectoryError(path)
+        return self.list_directory
+
+    def _describe_entry(self, descriptor: int, directory: str, name: str) -> DataFile | None:
+        try:
+            status = os.stat(name.encode(), dir_fd=descriptor)
+        except FileNotFoundError:
+            return DataFile(self, f"{directory}/{name}", 0, None, get_format(name), "0")
+        return None if stat.S_ISDIR(status.st_mode) else self._describe_status(f"{directory}/{name}", status)
+
+    def _describe_status(self, path: str, status: os.stat_result) -> DataFile:
+        time_ns, file_format = status.st_mtime_ns, get_format(path.rpartition("/")[2])
+        return DataFile(
+            self, path, status.st_size, time_ns, file_format, str(time_ns), b"", b"", status.st_ctime_ns, status.st_ino
+        )
+
+
+LOCAL_STORE = _LocalStore(fs.LocalFileSystem())
+_arrow_stores: dict[SplitResult, FileStore] = {}
+
+
+def resolve_uri(uri: str) -> tuple[FileStore, str]:
+    """Return the store and the path that a local path or an object store URI names."""
+    return _resolve_uri(uri if uri.startswith("/") or URI_SCHEME.match(uri) else os.path.abspath(uri))
+
+
+@lru_cache(maxsize=1024)
+def _resolve_uri(uri: str) -> tuple[FileStore, str]:
+    if uri.startswith("/"):
+        return LOCAL_STORE, os.path.normpath(uri)
+    # Messages omit the URI, which may contain credentials.
+    scheme = uri.partition(":")[0]
+    try:
+        if scheme == "s3":
+            from detnewton.readers.stores.s3_store import resolve_s3_uri  # Its libraries take 0.2 s to import.
+
+            return resolve_s3_uri(uri)
+        filesystem, path = fs.FileSystem.from_uri(uri)
+    except (ValueError, NotImplementedError) as error:
+        cause = str(error).replace(uri, f"{scheme}://...")
+        raise InputError(f"invalid or unsupported {scheme} URI: {cause}") from None
+    except OSError as error:
+        raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
+    if isinstance(filesystem, fs.LocalFileSystem):
+        return LOCAL_STORE, path.rstrip("/")
+    if (key := urlsplit(uri)._replace(path="")) not in _arrow_stores:
+        is_gcs = filesystem.type_name == "gcs"
+        _arrow_stores.setdefault(key, _GcsStore(filesystem, key) if is_gcs else _ArrowStore(filesystem))
+    return _arrow_stores[key], path.rstrip("/")

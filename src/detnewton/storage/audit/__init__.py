@@ -1,0 +1,1 @@
+"""The offline audit of the version chain and the round records."""

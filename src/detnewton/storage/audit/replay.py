@@ -1,0 +1,132 @@
+"""The audit's replay of the round records, in parallel processes when that saves time."""
+
+import multiprocessing
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from detnewton.concurrency.resources import count_cores
+from detnewton.errors import AuditError
+from detnewton.formats.codec import read_format_version
+from detnewton.formats.v1 import replay as v1_replay
+from detnewton.storage.audit.chain import check_equal
+from detnewton.storage.log.entry import Entry, ModelState
+from detnewton.storage.log.index import IndexState, VersionIndex
+from detnewton.storage.log.offline import find_blob, read_blob
+from detnewton.training.retrain.replay import VerifiedRound, verify_record
+
+_MAX_SERIAL_SECONDS = 1.5
+"""About the time that a pool of processes takes to start."""
+_MAX_PROCESS_COUNT = 16
+_MAX_VECTOR_BYTES = 2 << 30
+
+_ReadBlob = Callable[[str], bytes]
+_Verified = VerifiedRound | v1_replay.VerifiedRound
+_VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob, bool], _Verified]] = {
+    1: lambda digest, read_blob, _has_vectors: v1_replay.verify_record(digest, read_blob),
+    2: verify_record,
+    3: verify_record,
+    4: verify_record,
+    5: verify_record,
+}
+
+
+def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
+    """Replay `versions` and return how many had all their blobs. `indexes[0]` holds the entries of them all."""
+    replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
+    replayed_count = 0
+    max_process_count = _limit_process_count(indexes, versions)
+    started_at = time.monotonic()
+    for finished_count, version in enumerate(versions, start=1):
+        replayed_count += replay(version)
+        remaining_count = len(versions) - finished_count
+        process_count = min(remaining_count, count_cores(), max_process_count)
+        remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
+        if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
+            with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+                return replayed_count + sum(executor.map(replay, versions[finished_count:]))
+    return replayed_count
+
+
+def _limit_process_count(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
+    """Each process holds the vectors of one id round."""
+    byte_counts = (
+        sum(max(index.blobs.get_size(digest) for index in indexes) for digest in entry.vector_digests)
+        for entry in (indexes[0].read_entry(version).entry for version in versions)
+    )
+    return min(_MAX_PROCESS_COUNT, _MAX_VECTOR_BYTES // max([1, *byte_counts]))
+
+
+def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
+    indexes = [VersionIndex(data_directory, state) for data_directory, state in states.items()]
+    entry = indexes[0].read_entry(version).entry
+    blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
+    if entry.record_digest is None or None in blobs.values():
+        return False
+    if has_vectors := bool(entry.vector_digests) and all(
+        any(index.blobs.has_blob(digest) for index in indexes) for digest in entry.vector_digests
+    ):
+        blobs |= {digest: find_blob(indexes, digest) for digest in entry.vector_digests}
+        has_vectors = None not in blobs.values()
+
+    def get_dependency(digest: str) -> bytes:
+        if (data := blobs.get(digest)) is None:
+            raise AuditError(f"the record reads the blob {digest}, which the entry does not list as a dependency")
+        return data
+
+    try:
+        with threadpool_limits(1):
+            verified = _verify_record(entry.record_digest, get_dependency, has_vectors)
+    except AuditError as error:
+        raise AuditError(f"version {version}: {error}") from error
+    _compare_with_entry(verified, entry, indexes[0])
+    return has_vectors or not (entry.is_checkpoint or entry.coefficient_digest)
+
+
+def _verify_record(digest: str, get_dependency: _ReadBlob, has_vectors: bool) -> _Verified:
+    try:
+        format_version = read_format_version(get_dependency(digest))
+    except msgspec.DecodeError as error:
+        raise AuditError(f"record {digest} is malformed: {error}") from error
+    if format_version not in _VERIFIERS_BY_FORMAT_VERSION:
+        raise AuditError(f"record {digest} has format_version {format_version}, which this release cannot read")
+    return _VERIFIERS_BY_FORMAT_VERSION[format_version](digest, get_dependency, has_vectors)
+
+
+def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:
+    """An older entry may lack a field that has its default value, but may have none that the record lacks."""
+    expected, served = msgspec.json.decode(msgspec.json.encode(recorded)), msgspec.json.decode(served_json)
+    with suppress(msgspec.ValidationError):
+        completed = msgspec.json.encode(msgspec.json.decode(served_json, type=type(recorded)))
+        return bool(served.keys() <= expected.keys() and msgspec.json.decode(completed) == expected)
+    return False
+
+
+def _compare_with_entry(verified: _Verified, entry: Entry, index: VersionIndex) -> None:
+    version = entry.version
+    if not _is_served(verified.model, entry.model):
+        raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
+    if not _is_served(verified.summary, entry.summary):
+        raise AuditError(f"version {version}: the served summary differs from the recorded one")
+    checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
+    check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
+    if verified.parent_checkpoint_digest is not None:
+        parent = index.read_resolved_entry(version - 1).entry if version > 1 else None
+        state = parent.get_state(entry.model_name) if parent else ModelState()
+        previous = state.published_checkpoint if entry.is_renewal else state.get_checkpoint(entry.is_candidate)
+        is_resumable = previous and previous.is_final == entry.is_renewal and previous.retrain_id == entry.retrain_id
+        expected_digest = previous.digest if previous is not None and is_resumable else None
+        versions_between = range(previous.version + 1 if previous else 1, version)
+        if verified.parent_checkpoint_digest != expected_digest and any(
+            index.read_entry(other_version).entry.is_lost for other_version in versions_between
+        ):
+            return
+        check_equal(
+            version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
+        )

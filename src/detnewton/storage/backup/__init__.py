@@ -1,0 +1,1 @@
+"""Backup and restore of a replica's history."""

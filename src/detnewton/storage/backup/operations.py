@@ -1,0 +1,140 @@
+"""Backup and restore. A backup has the layout of a replica's data directory, so the audit reads it too."""
+
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from detnewton.errors import InputError
+from detnewton.files import create_directory, sync_path
+from detnewton.storage.backup.history_copy import OPTION_HINT, HistoryCopy, append_in_batches, start_new_cluster
+from detnewton.storage.backup.staleness import check_sources_current
+from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.log.entry import EncodedEntry, build_placeholder_entry, build_republish_entry
+from detnewton.storage.log.index import HISTORY_DIRECTORY_NAME, VersionIndex
+from detnewton.storage.log.offline import open_indexes
+
+MAX_VERSION_GAP = 100_000
+_STALE_SOURCE_HINT = (
+    "back up a ready replica, or a directory that contains the data directories of all stopped replicas. "
+    "To accept the loss of later changes, pass --allow-stale"
+)
+
+
+class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
+    version: int
+    blob_count: int
+    byte_count: int
+    """The size of the blobs."""
+    omissions: list[str]
+    """What the source lacks, with `skips_damaged` or from an earlier release, or may lack, with `allows_stale`."""
+
+
+def create_backup(
+    directory: Path, output_directory: Path, *, skips_damaged: bool = False, allows_stale: bool = False
+) -> BackupReport:
+    """Copy the history under `directory`, whose replicas may be running, into the empty `output_directory`.
+
+    Every file is verified as it is read. One that is absent or corrupt is taken from another replica, or else fails
+    the backup unless `skips_damaged`. So does a source that is not proven to be current, unless either option is set.
+    """
+    sources = _open_sources(directory, skips_damaged)
+    with _create_history(output_directory) as target:
+        try:
+            check_sources_current(sources)
+            omissions = []
+        except (HistoryUnavailableError, CorruptFileError) as error:
+            if not (skips_damaged or allows_stale):
+                raise HistoryUnavailableError(f"{error}; {_STALE_SOURCE_HINT}") from error
+            omissions = [str(error)]
+        omissions += HistoryCopy(sources, target, skips_damaged, skips_entries=skips_damaged).run()
+        return _build_report(target, omissions)
+
+
+def restore_backup(
+    backup_directory: Path, data_directory: Path, minimum_version: int, *, skips_damaged: bool = False
+) -> BackupReport:
+    """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
+
+    Readers refuse to go back, so each model that is published below `minimum_version` is republished above it, as
+    it is above a lost version that may have replaced it. That includes a backup that ends above `minimum_version`,
+    because readers may have seen that number in the history of an earlier restore.
+    The head, with its new `cluster_id`, is the same on every replica, whichever blobs its copy lacks.
+    `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
+    """
+    sources = _open_sources(backup_directory, skips_damaged)
+    newest_version = max(source.state.version for source in sources)
+    if minimum_version > newest_version + MAX_VERSION_GAP:
+        raise InputError(
+            f"minimum version {minimum_version} is more than {MAX_VERSION_GAP} above the backup's version "
+            f"{newest_version}"
+        )
+    with _create_history(data_directory) as target:
+        copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
+        omissions = copy.run()
+        if target.state.version:
+            append_in_batches(target, _build_gap_entries(target, minimum_version, copy.may_lack_publication))
+        start_new_cluster(target, target.state.head, target.read_root(target.state.head), minimum_version)
+        target.update_state(is_authoritative=True)
+        return _build_report(target, omissions)
+
+
+def _open_sources(directory: Path, skips_damaged: bool) -> list[VersionIndex]:
+    try:
+        sources = open_indexes(directory, rebuilds_state=skips_damaged)
+    except CorruptFileError as error:
+        raise CorruptFileError(f"{error}; {OPTION_HINT}") from error
+    if not any(source.state.version or source.state.head.sequence_number for source in sources):
+        raise InputError(f"{directory} holds no saved version")
+    return sources
+
+
+def _is_empty_directory(path: Path) -> bool:
+    """The root of a new file system holds `lost+found`."""
+    return path.is_dir() and all(child.name == "lost+found" for child in path.iterdir())
+
+
+@contextmanager
+def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
+    """Yield an empty index that moves into `data_directory` only if the block succeeds."""
+    if data_directory.exists() and not _is_empty_directory(data_directory):
+        raise InputError(f"{data_directory} exists and is not an empty directory")
+    create_directory(data_directory)
+    with tempfile.TemporaryDirectory(prefix="incomplete-", dir=data_directory) as temporary_directory:
+        # Deeper than `open_indexes` searches, so that an interrupted copy is never taken for a history.
+        target = VersionIndex(Path(temporary_directory, "copy", "replica"))
+        target.open_for_writing()
+        yield target
+        target.path.rename(data_directory / HISTORY_DIRECTORY_NAME)
+    sync_path(data_directory)
+
+
+def _build_gap_entries(target: VersionIndex, minimum_version: int, copies_all: bool) -> Iterator[EncodedEntry]:
+    """Yield placeholders up to `minimum_version`, and then a copy of each model that is not published above it.
+
+    With `copies_all`, every published model is copied. A copy has the origin of its source.
+    """
+    parent = target.read_resolved_entry(target.state.version)
+    published_versions = [state.published_version for state in parent.entry.models.values()]
+    copied_versions = [version for version in published_versions if copies_all or version <= minimum_version]
+    published = [target.read_entry(version).entry for version in copied_versions if version > 0]
+    sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
+    sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
+    committed_at = parent.entry.committed_at
+    for _ in range(minimum_version - parent.entry.version):
+        parent = build_placeholder_entry(parent)
+        yield parent
+    for source, entry in sources:
+        is_restored, copied_version = not entry.is_operator_choice, entry.copied_version or entry.version
+        parent = build_republish_entry(source, parent, None, committed_at, is_restored, copied_version)
+        yield parent
+
+
+def _build_report(index: VersionIndex, omissions: list[str]) -> BackupReport:
+    digests = index.blobs.list_digests()
+    byte_count = sum(map(index.blobs.get_size, digests))
+    return BackupReport(
+        version=index.state.version, blob_count=len(digests), byte_count=byte_count, omissions=omissions
+    )

@@ -1,0 +1,147 @@
+"""A backup's check that its source lacks nothing that the deployment has saved.
+
+The disk of a stopped or cut-off replica does not show whether the others have continued, so they are asked.
+"""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+import aiohttp
+import msgspec
+
+from detnewton.api import Health
+from detnewton.config.consensus import compute_majority
+from detnewton.storage.consensus.directory import DATABASE_NAME
+from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.log import offline
+from detnewton.storage.log.documents import find_heads
+from detnewton.storage.log.index import VersionIndex
+from detnewton.storage.log.replica_list import ReplicaList
+
+_TIMEOUT = aiohttp.ClientTimeout(total=15, sock_connect=5)
+"""A replica without a quorum takes up to 10 s to answer."""
+_POLL_INTERVAL_SECONDS = 0.05
+_RETRY_INTERVAL_SECONDS = 0.5
+_MAX_REPLICA_COUNT = 5
+
+
+def check_sources_current(sources: Sequence[VersionIndex]) -> None:
+    """Raise `HistoryUnavailableError` unless running replicas, or a majority of the disks, prove `sources` current.
+
+    Advances the states of running sources. A backup is no part of a deployment, and needs no proof.
+    """
+    listing_sources = [source for source in sources if source.replica_list_path.exists()]
+    disks = [source for source in sources if source in listing_sources or source.has_store()]
+    if listing_sources:
+        replicas = _read_replica_list(listing_sources)
+        replica_count, cause = len(replicas.urls), "no replica answers"
+        if len(disks) < replica_count and (answers := _collect_answers(replicas)):
+            for health in answers[-1:] if answers[-1].is_ready else answers:
+                _wait_for_changes(sources, health)
+            return
+    else:
+        is_single = any((source.store_path / DATABASE_NAME).exists() for source in sources)
+        replica_count = 1 if is_single else _MAX_REPLICA_COUNT
+        cause = "no replica can be asked, because history/replicas is missing, as it is before release 0.4.0"
+    if 0 < len(disks) < replica_count and not _has_current_majority(disks, replica_count):
+        version = max(source.state.version for source in sources)
+        raise HistoryUnavailableError(
+            f"{cause}: if one continued after the source had stopped, it has versions above {version} or other changes"
+        )
+
+
+def _has_current_majority(disks: Sequence[VersionIndex], replica_count: int) -> bool:
+    """A commit after the newest head of a majority would have left its root on one of those disks."""
+    heads = [disk.state.head for disk in disks if disk.state.head.sequence_number]
+    if len(heads) < compute_majority(replica_count):
+        return False
+    sequence_number = max(head.sequence_number for head in heads)
+    return all(head.sequence_number <= sequence_number for disk in disks for head in find_heads(disk.blobs))
+
+
+def _read_replica_list(sources: Sequence[VersionIndex]) -> ReplicaList:
+    for source in sources[:-1]:
+        with suppress(CorruptFileError):
+            return source.read_replica_list()
+    return sources[-1].read_replica_list()
+
+
+def _collect_answers(replicas: ReplicaList) -> list[Health]:
+    """Return the answers once one is ready, or all replicas or none answer. An election can delay that."""
+    deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
+    while True:
+        unverified_names: list[str] = []
+        answers = asyncio.run(_fetch_healths(replicas, unverified_names))
+        if unverified_names and not answers:
+            raise HistoryUnavailableError(
+                f"the source may lack versions: {min(unverified_names)} is running, but its certificate has expired "
+                "or is not valid under the CA that the source last used"
+            )
+        silent_names = sorted(replicas.urls.keys() - {health.replica for health in answers})
+        if not answers or not silent_names or answers[-1].is_ready:
+            return answers
+        if time.monotonic() >= deadline:
+            raise HistoryUnavailableError(
+                f"the source may lack versions that {' or '.join(silent_names)} has saved: no answer came from there, "
+                f"and {answers[0].replica} is running but not ready ({answers[0].reason})"
+            )
+        time.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+async def _fetch_healths(replicas: ReplicaList, unverified_names: list[str]) -> list[Health]:
+    """Return the answers of `/readyz` up to the first ready one, which covers everything that was saved before it."""
+    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cadata=replicas.ca_certificate))
+    answers = []
+    async with aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as session, asyncio.TaskGroup() as group:
+        requests = (_fetch_health(session, name, url, unverified_names) for name, url in replicas.urls.items())
+        tasks = [group.create_task(request) for request in requests]
+        for answer in asyncio.as_completed(tasks):
+            if (health := await answer) is not None:
+                answers.append(health)
+                if health.is_ready:
+                    break
+        for task in tasks:
+            task.cancel()
+    return answers
+
+
+async def _fetch_health(
+    session: aiohttp.ClientSession, name: str, url: str, unverified_names: list[str]
+) -> Health | None:
+    """Append `name` to `unverified_names` if its certificate is rejected."""
+    try:
+        async with session.get(url.rstrip("/") + "/readyz", allow_redirects=False) as response:
+            health = msgspec.json.decode(await response.read(), type=Health)
+            return health if health.replica == name else None
+    except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        if isinstance(error, aiohttp.ClientConnectorCertificateError):
+            unverified_names.append(name)
+        return None
+
+
+def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
+    if any(source.state.head.is_foreign_to(health.cluster_id) for source in sources):
+        raise HistoryUnavailableError(
+            f"a restore separates the source from {health.replica}, which has cluster_id {health.cluster_id}"
+        )
+    deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
+    while missing := _describe_missing_changes(sources, health):
+        if time.monotonic() >= deadline:
+            raise HistoryUnavailableError(
+                f"the source lacks {missing}, which {health.replica} has: it is stopped, cut off or still catching up"
+            )
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        for source in sources:
+            with suppress(CorruptFileError):
+                source.state = source.read_state()
+
+
+def _describe_missing_changes(sources: Sequence[VersionIndex], health: Health) -> str | None:
+    version = max(source.state.version for source in sources)
+    if version < (health.latest_version or 0):
+        return f"versions {version + 1} to {health.latest_version}"
+    sequence_number = max(source.state.head.sequence_number for source in sources)
+    return "a change of the control state" if sequence_number < health.sequence_number else None

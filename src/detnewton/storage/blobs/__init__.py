@@ -1,0 +1,1 @@
+"""Durable files, and one replica's content-addressed blobs."""

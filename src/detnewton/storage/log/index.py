@@ -1,0 +1,360 @@
+"""One replica's durable copy of the committed chain of entries. All methods block and are thread-safe."""
+
+import logging
+import shutil
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from detnewton.files import create_directory, sync_path
+from detnewton.formats.codec import compute_digest
+from detnewton.storage.blobs.files import (
+    Digest,
+    Document,
+    decode_document,
+    read_checksummed_file,
+    write_checksummed_file,
+    write_checksummed_files,
+)
+from detnewton.storage.blobs.store import BlobDirectory
+from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, find_heads
+from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
+from detnewton.storage.log.head import Head, build_legacy_head
+from detnewton.storage.log.packs import PackDirectory
+from detnewton.storage.log.replica_list import ReplicaList
+
+logger = logging.getLogger(__name__)
+
+HISTORY_DIRECTORY_NAME = "history"
+_STATE_FORMAT_VERSION = 2
+
+
+class IndexState(Document, frozen=True, kw_only=True):
+    """What a replica claims to hold. It is written after the files that it covers, and before any is deleted."""
+
+    format_version: int = _STATE_FORMAT_VERSION
+    head: Head = Head()
+    """The newest confirmed head whose documents the replica holds. It is below `version` only during a catch-up."""
+    version: int = 0
+    """The replica holds the entries of versions 1 to `version`, all known to be committed."""
+    digest: Digest | None = None
+    expired_version: int = 0
+    """The records up to this version may be deleted."""
+    complete_version: int = 0
+    """The replica holds the blobs of every version above `expired_version` up to this one."""
+    is_authoritative: bool = False
+    """Set by a restore or a forced recovery: the replica advances a store that is behind it."""
+    lost_digests: frozenset[Digest] = frozenset()
+    """Blobs that a backup or a restore has skipped and no peer had. No version requires them.
+
+    They are not recorded in an entry, because the chain must not depend on the damage of one replica's copy.
+    """
+    coefficient_versions: dict[Digest, int] = {}  # noqa: RUF012
+    """By coefficient file that no entry has pruned: the newest version that has it."""
+    eviction_ids: dict[str, int] = msgspec.field(default_factory=dict)
+    """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
+
+    def get_retained_versions(self) -> range:
+        return range(self.expired_version + 1, self.version + 1)
+
+
+class VersionIndex:
+    """The `history` directory inside `data_directory`. Until `open_for_writing` is called, nothing is modified."""
+
+    def __init__(self, data_directory: Path, state: IndexState | None = None) -> None:
+        self.path = data_directory / HISTORY_DIRECTORY_NAME
+        self.store_path = data_directory / "consensus"
+        self.state_path = self.path / "state"
+        self.schedules_path = self.path / "schedules"
+        self.replica_list_path = self.path / "replicas"
+        self.versions_path = self.path / "versions"
+        self._outcomes_path = self.path / "outcomes"
+        self._temporary_directory = self.path / "incoming"
+        self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
+        self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
+        self.state = state or IndexState()
+        self._replica_list: ReplicaList | None = None
+        self._lock = threading.RLock()
+
+    def has_store(self) -> bool:
+        """Only a replica has a store beside its history. The others are backups, or have never been started."""
+        return self.store_path.is_dir()
+
+    def get_entry_path(self, version: int) -> Path:
+        return self.versions_path / _format_version(version)
+
+    def read_state(self) -> IndexState:
+        data = read_checksummed_file(self.state_path)
+        state = decode_document(data, IndexState, self.state_path, _STATE_FORMAT_VERSION)
+        head = build_legacy_head(state.version, state.digest) if state.format_version == 1 else state.head
+        return msgspec.structs.replace(state, format_version=_STATE_FORMAT_VERSION, head=head)
+
+    def read_root(self, head: Head) -> Root:
+        return decode_root(self.blobs.read_blob(head.root_digest)) if head.root_digest else Root()
+
+    def read_document_digests(self, head: Head) -> set[str]:
+        return collect_document_digests(head, self.read_root(head))
+
+    def read_expired_version(self) -> int:
+        """Return the current value of a replica that may be running, or the loaded one if its state is corrupt."""
+        with suppress(CorruptFileError):
+            return self.read_state().expired_version
+        return self.state.expired_version
+
+    def read_legacy_schedules(self) -> bytes | None:
+        """Return the content of the file `schedules` of a release before 0.5.0, or None if it is absent or corrupt."""
+        with suppress(CorruptFileError):
+            return read_checksummed_file(self.schedules_path)
+        return None
+
+    def read_replica_list(self) -> ReplicaList:
+        return decode_document(read_checksummed_file(self.replica_list_path), ReplicaList, self.replica_list_path)
+
+    def read_resolved_entry(self, version: int) -> EncodedEntry:
+        return resolve_entry(self.read_entry(version), self.read_entry)
+
+    def read_entry(self, version: int) -> EncodedEntry:
+        path = self.get_entry_path(version)
+        encoded = EncodedEntry.decode_bytes(self.read_entry_data(version), path)
+        if encoded.entry.version != version:
+            raise CorruptFileError(f"{path} holds version {encoded.entry.version}, expected version {version}")
+        return encoded
+
+    def read_entry_data(self, version: int) -> bytes:
+        with suppress(CorruptFileError):
+            return read_checksummed_file(self.get_entry_path(version))
+        # The second read reports the damage, or finds an entry that has just been unpacked.
+        return self.packs.read_entry_data(version) or read_checksummed_file(self.get_entry_path(version))
+
+    def read_linked_entry(self, version: int) -> EncodedEntry:
+        """As `read_entry`, which also accepts an intact file of another history. Earlier releases could store one."""
+        encoded = self.read_entry(version)
+        if self.find_linked_digest(version) not in (None, encoded.digest):
+            raise CorruptFileError(f"{self.get_entry_path(version)} is not linked to the rest of the history")
+        return encoded
+
+    def find_linked_digest(self, version: int) -> str | None:
+        """Return the digest that the state or the child of `version` gives it, or None if that file is damaged."""
+        if version == (state := self.state).version:
+            return state.digest
+        with suppress(CorruptFileError):
+            return self.read_entry(version + 1).entry.parent_digest
+        return None
+
+    def iterate_linked_digests(self, first_version: int) -> Iterator[tuple[int, str]]:
+        """Yield versions from `first_version` to the last, at doubling distances, each with its linked digest."""
+        last_version = self.state.version
+        versions = {min(first_version + 2**power - 1, last_version) for power in range(last_version.bit_length() + 1)}
+        for version in sorted(versions):
+            if digest := self.find_linked_digest(version):
+                yield version, digest
+
+    def get_outcome_path(self, retrain_id: str) -> Path:
+        return self._outcomes_path / compute_digest(retrain_id.encode())
+
+    def read_final_version(self, retrain_id: str) -> int:
+        """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
+        return _read_version_file(self.get_outcome_path(retrain_id))
+
+    def read_republished_version(self, source_version: int) -> int:
+        """Return the first version that republishes `source_version`, or 0 if none is recorded."""
+        return _read_version_file(self.get_republication_path(source_version))
+
+    def get_republication_path(self, source_version: int) -> Path:
+        return self._outcomes_path / f"republished-{source_version}"
+
+    def recover_state(self) -> IndexState:
+        """Return the state, extended by the entries that follow it. A lost or corrupt one is rebuilt from them."""
+        state = IndexState()
+        if self.state_path.exists():
+            try:
+                state = self.read_state()
+            except CorruptFileError as error:
+                logger.warning("rebuilding the index state: %s", error)
+        return self._recover_head(self._find_trailing_entries(state))
+
+    def _recover_head(self, state: IndexState) -> IndexState:
+        """Give `state` a head at its last entry. The oldest root that names a committed entry is committed too."""
+        if state.head.version == state.version:
+            return state
+        if heads := [head for head in find_heads(self.blobs) if head.digest == state.digest]:
+            return msgspec.structs.replace(state, head=heads[0])
+        with suppress(CorruptFileError):
+            if self.read_entry(state.version).entry.format_version < FIRST_FORMAT_WITH_ROOT:
+                return msgspec.structs.replace(state, head=build_legacy_head(state.version, state.digest))
+        return state
+
+    def open_for_writing(self) -> None:
+        """Create the directory or recover it after a crash."""
+        state = self.recover_state()
+        shutil.rmtree(self._temporary_directory, ignore_errors=True)
+        for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
+            create_directory(directory)
+        self.state = state
+        try:
+            sync_path(self.versions_path)
+            self._write_state(self.state)
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self.state_path, error)
+
+    def append_entries(
+        self, entries: Sequence[EncodedEntry], head: Head | None = None, is_packed: bool = False
+    ) -> None:
+        """Add consecutive committed entries. Those that the index already holds are skipped.
+
+        The same write stores the confirmed `head`, whose documents must be on disk, if it is newer and the chain
+        reaches it. With `is_packed`, only the last entry gets a file of its own, which shows where the chain ends.
+        """
+        with self._lock:
+            state = self.state
+            if head is not None:
+                self.check_same_cluster(head)
+            new_entries = [encoded for encoded in entries if encoded.entry.version > state.version]
+            for encoded in new_entries:
+                state = self._extend_state(state, encoded)
+            if head is not None and head.sequence_number > state.head.sequence_number and head.version <= state.version:
+                self._check_on_chain(head, new_entries)
+                state = msgspec.structs.replace(state, head=msgspec.structs.replace(head, collection_count=0))
+            if new_entries:
+                self.record_outcomes([encoded.entry for encoded in new_entries])
+                if packed_entries := new_entries[:-1] if is_packed else []:
+                    self.packs.write_pack(packed_entries)
+                self._write_entries(new_entries[len(packed_entries) :])
+            if state != self.state:
+                self._write_state(state)
+        for encoded in new_entries:
+            self.blobs.get_path(encoded.digest).unlink(missing_ok=True)
+
+    def unpack_entries(self, versions: range) -> None:
+        """Replace a pack by a file for each intact entry. The repair fetches the others, like any that is missing."""
+        entries = []
+        for version in versions:
+            with suppress(CorruptFileError):
+                entries.append(self.read_entry(version))
+        self._write_entries(entries)
+        self.packs.get_path(versions).unlink()
+
+    def check_same_cluster(self, head: Head) -> None:
+        if head.is_foreign_to(self.state.head.committed_cluster_id):
+            raise HistoryUnavailableError(
+                f"{self.path} has cluster_id {self.state.head.cluster_id}, but the deployment has {head.cluster_id}: "
+                "a restore separates them. To join the deployment, start with an empty data directory"
+            )
+
+    def _check_on_chain(self, head: Head, new_entries: Sequence[EncodedEntry]) -> None:
+        digests = {0: None} | {item.entry.version: item.digest for item in new_entries}
+        digest = digests[head.version] if head.version in digests else self.find_linked_digest(head.version)
+        if digest != head.digest or head.version < self.state.head.version:
+            raise HistoryUnavailableError(
+                f"the history diverges: commit {head.sequence_number} has version {head.version} with digest "
+                f"{head.digest}, which does not continue {self.path}"
+            )
+
+    def write_legacy_schedules(self, data: bytes) -> None:
+        write_checksummed_file(self.schedules_path, data, self._temporary_directory)
+        sync_path(self.path)
+
+    def write_replica_list(self, replicas: ReplicaList) -> None:
+        """After a failure, `repair_metadata` writes it."""
+        with self._lock:
+            self._replica_list = replicas
+            write_checksummed_file(self.replica_list_path, msgspec.json.encode(replicas), self._temporary_directory)
+            sync_path(self.path)
+
+    def repair_metadata(self) -> None:
+        """Rewrite the files `state` and `replicas` from memory if one of them is corrupt."""
+        with self._lock:
+            try:
+                self.read_state()
+                if self._replica_list is not None and self.read_replica_list() != self._replica_list:
+                    self.write_replica_list(self._replica_list)
+            except CorruptFileError as error:
+                logger.warning("repairing from memory: %s", error)
+                self._write_state(self.state)
+                if self._replica_list is not None:
+                    self.write_replica_list(self._replica_list)
+
+    def repair_entry(self, encoded: EncodedEntry) -> None:
+        self.record_outcomes([encoded.entry])
+        self._write_entries([encoded])
+
+    def record_outcomes(self, entries: Sequence[Entry]) -> None:
+        """Make `read_final_version` and `read_republished_version` cover `entries`, which are in ascending order."""
+        versions: dict[Path, int] = {}
+        with self._lock:
+            for entry in entries:
+                source = entry.source_version
+                if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
+                    versions[self.get_outcome_path(entry.retrain_id)] = entry.version
+                if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
+                    versions.setdefault(self.get_republication_path(source), entry.version)
+            if versions:
+                texts = {path.name: str(version).encode() for path, version in versions.items()}
+                contents = {name: (compute_digest(text), text) for name, text in texts.items()}
+                write_checksummed_files(self._outcomes_path, contents, self._temporary_directory)
+
+    def mark_complete(self, version: int) -> None:
+        with self._lock:
+            self.update_state(complete_version=max(self.state.complete_version, version))
+
+    def expire_records(self, version: int) -> None:
+        """Allow the records up to `version` to be deleted, except the newest."""
+        with self._lock:
+            expired_version = max(self.state.expired_version, min(version, self.state.version - 1))
+            complete_version = max(self.state.complete_version, expired_version)
+            self.update_state(expired_version=expired_version, complete_version=complete_version)
+
+    def update_state(self, **changes: int | frozenset[str] | dict[str, int] | Head) -> None:
+        with self._lock:
+            state = msgspec.structs.replace(self.state, **changes)
+            if state != self.state:
+                self._write_state(state)
+
+    def _find_trailing_entries(self, state: IndexState) -> IndexState:
+        try:
+            while True:
+                state = self._extend_state(state, self.read_entry(state.version + 1))
+        except (CorruptFileError, HistoryUnavailableError):
+            return state
+
+    def _extend_state(self, state: IndexState, encoded: EncodedEntry) -> IndexState:
+        entry = encoded.entry
+        if (entry.version, entry.parent_digest) != (state.version + 1, state.digest):
+            raise HistoryUnavailableError(
+                f"the history diverges: version {entry.version} has parent {entry.parent_digest}, "
+                f"but {self.path} ends at version {state.version} with digest {state.digest}"
+            )
+        is_complete = state.complete_version == state.version and all(
+            map(self.blobs.has_blob, entry.get_blob_digests() - state.lost_digests)
+        )
+        return msgspec.structs.replace(
+            state,
+            version=entry.version,
+            digest=encoded.digest,
+            complete_version=entry.version if is_complete else state.complete_version,
+            coefficient_versions=entry.update_coefficient_versions(state.coefficient_versions),
+        )
+
+    def _write_entries(self, entries: Sequence[EncodedEntry]) -> None:
+        contents = {_format_version(item.entry.version): (item.digest, item.data) for item in entries}
+        write_checksummed_files(self.versions_path, contents, self._temporary_directory)
+
+    def _write_state(self, state: IndexState) -> None:
+        write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
+        sync_path(self.path)
+        self.state = state
+
+
+def _format_version(version: int) -> str:
+    return f"{version:012d}"
+
+
+def _read_version_file(path: Path) -> int:
+    try:
+        return int(read_checksummed_file(path))
+    except CorruptFileError:
+        return 0

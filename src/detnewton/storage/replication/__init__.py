@@ -1,0 +1,1 @@
+"""Copying of blobs and entries between replicas: majority writes, catch-up and repair."""

@@ -1,0 +1,97 @@
+"""The start of a retrain: when enough inventories have arrived to plan the splits, and which features they show."""
+
+import math
+from collections import Counter
+from collections.abc import Collection
+from itertools import groupby
+
+import numpy as np
+
+from detnewton.errors import InputError
+from detnewton.formats.catalog import Window
+from detnewton.formats.settings import TimingSettings
+from detnewton.objective.column_patterns import merge_columns
+from detnewton.training.scheduler.split_table import SplitTable
+from detnewton.training.scheduler.workers import Worker
+
+_MOST_OUTSTANDING_SECONDS = 2.5
+_STRAGGLER_SHARE = 0.05
+_STRAGGLER_QUIET_SHARE = 0.2
+"""Of the grace period, once every site has answered but for `_STRAGGLER_SHARE`: no round trip is left to wait for."""
+
+
+class InventoryWait:
+    """A plan that lacks an inventory may read cached splits again, so it waits while they keep arriving."""
+
+    def __init__(self, timing: TimingSettings, now: float) -> None:
+        self._timing = timing
+        self._awaited_workers: set[Worker] = set()
+        self._first_time = self._inventory_time = now
+        self._connection_time = -math.inf
+
+    def record_connection(self, worker: Worker, is_late: bool, now: float) -> None:
+        """If a pool's worker connects after the retrain's start, others are probably starting too."""
+        self._awaited_workers.add(worker)
+        if is_late and worker.shard is None:
+            self._connection_time = now
+
+    def record_inventory(self, worker: Worker, now: float) -> bool:
+        """Return whether it was the last that was outstanding."""
+        self._first_time, self._inventory_time = min(self._first_time, now), now
+        self._awaited_workers.discard(worker)
+        return not self._awaited_workers
+
+    def is_over(self, workers: Collection[Worker], knows_files: bool, now: float) -> bool:
+        """Unless the leader `knows_files`, a late inventory may also add some, which replaces the plan."""
+        counts = Counter(worker.site for worker in self._awaited_workers if worker.is_connected)
+        share, site_sizes = counts.total() / max(len(workers), 1), Counter(worker.site for worker in workers)
+        grace = self._timing.straggler_grace_seconds
+        quiet_seconds = _MOST_OUTSTANDING_SECONDS if share > 0.5 else grace * (share > 0) * (1 if knows_files else 2)
+        if knows_files and all(count <= _STRAGGLER_SHARE * site_sizes[site] for site, count in counts.items()):
+            quiet_seconds *= _STRAGGLER_QUIET_SHARE
+        end_time = max(self._inventory_time + quiet_seconds, self._connection_time + grace)
+        if now < min(end_time, self._first_time + max(grace, self._timing.disconnect_grace_seconds)):
+            return False
+        self._first_time = math.inf
+        return True
+
+
+def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list[str] | None:
+    """Return the names that most bytes have, in their most common order; None until half of the data has a reader.
+
+    With the setting `missing`, the other workers' names follow.
+    """
+    inventories = {worker: worker.inventory for worker in workers if worker.is_connected}
+    errors = [i.error for w, i in inventories.items() if i and i.is_input_error and not w.has_unverified_copies]
+    if errors and len(errors) == len(inventories):
+        raise InputError(errors[0])
+    weights = np.nan_to_num(table.declared_sizes[0]) + table.name_counts
+    if 2 * weights[table.find_shards(table.is_placeholder)].sum() > weights.sum():
+        return None
+    byte_counts: Counter[tuple[str, ...]] = Counter()
+    set_byte_counts: Counter[frozenset[str]] = Counter()
+    ordered = sorted(inventories, key=lambda worker: worker.name)
+    for names, group in groupby(ordered, _get_verified_names):
+        if names is not None:
+            sizes = (1 + sum(file.byte_count for file in worker.file_inventories[0].files or ()) for worker in group)
+            byte_count = sum(sizes) * bool(names)
+            byte_counts[tuple(names)] += byte_count
+            set_byte_counts[frozenset(names)] += byte_count
+    best = max(byte_counts, key=lambda names: (set_byte_counts[frozenset(names)], byte_counts[names]), default=None)
+    return None if best is None else merge_columns(list(best), byte_counts if table.settings.missing else ())
+
+
+def find_unselected_names(window: Window, workers: Collection[Worker]) -> set[str] | None:
+    """Return the newest snapshot's columns that are no features, or None if no node has reported a schema."""
+    if window.unselected_names is not None:
+        return set(window.unselected_names)
+    inventories = [worker.inventory for worker in workers if worker.inventory and _get_verified_names(worker)]
+    return {name for inventory in inventories for name in inventory.unselected_names} if inventories else None
+
+
+def _get_verified_names(worker: Worker) -> list[str] | None:
+    if worker.inventory is None:
+        return None
+    paths = (file.path for file in worker.file_inventories[0].files or ())
+    is_verified = not (worker.has_unverified_copies and set(worker.inventory.schema_paths).isdisjoint(paths))
+    return worker.inventory.feature_names if is_verified else None

@@ -1,0 +1,180 @@
+"""Round 0 of a retrain with `missing`, `categorical` or `bucket`: workers profile the splits that are new."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import TimingSettings
+from detnewton.model.encoding import Encoding
+from detnewton.objective.buckets import assign_edges
+from detnewton.objective.id_fields import divide_columns
+from detnewton.objective.origins import assign_origins
+from detnewton.objective.profile import ProfileSum
+from detnewton.training.retrain.availability import SplitStatus
+from detnewton.training.retrain.collector import Collector
+from detnewton.training.retrain.messages import Assignment, Columns, Part, RoundRequest, RoundTag
+from detnewton.training.retrain.supervisor import Assessment, Supervisor
+from detnewton.training.scheduler.split_table import SplitTable
+
+_MAX_REPETITION_COUNT = 3
+"""For one file. It ends the alternation if rounds can read a file that the profile round never can."""
+
+
+class LateFiles:
+    """The files that the encoding was chosen without. Once a round has read one, the profile round is repeated."""
+
+    def __init__(self) -> None:
+        self.is_due = False
+        self.splits: list[int] = []
+        """Their splits in the current table."""
+        self._keys: set[tuple[str, str]] = set()
+        self._invalid_keys: set[tuple[str, str]] = set()
+        """The profile round has refused their content, so another refusal is no return."""
+        self._repetition_counts: Counter[tuple[str, str]] = Counter()
+        self._returned_keys: set[tuple[str, str]] = set()
+
+    def set_splits(self, table: SplitTable, is_late: np.ndarray, invalid_splits: Iterable[int] = ()) -> None:
+        self._invalid_keys = {key for index in invalid_splits for key in _list_keys(table, index)}
+        keys = {key for index in np.flatnonzero(is_late).tolist() for key in _list_keys(table, index)}
+        self._keys = {key for key in keys if self._repetition_counts[key] < _MAX_REPETITION_COUNT}
+        self.is_due, self._returned_keys = False, set()
+
+    def set_table(self, table: SplitTable) -> None:
+        self.splits = _find_splits(table, self._keys)
+
+    def check_return(self, supervisor: Supervisor) -> bool:
+        """Return whether the open round has counted one of the files, or has refused its content."""
+        assert supervisor.collector is not None
+        is_covered, readers = supervisor.collector.is_covered, supervisor.scheduler.readers
+        refused = (index for index in self.splits if _is_refused(supervisor, index))
+        returned = [index for index in refused if self._invalid_keys.isdisjoint(_list_keys(readers.table, index))]
+        if returned := returned + [index for index in self.splits if is_covered[index]]:
+            self._returned_keys = {key for index in returned for key in _list_keys(readers.table, index)}
+            self._repetition_counts.update(self._returned_keys)
+            self.is_due = True
+        return self.is_due
+
+    def find_returned_splits(self, table: SplitTable) -> list[int]:
+        return _find_splits(table, self._returned_keys)
+
+
+class ProfileRound:
+    """It has the exclusions, timeouts and readmission of every round, from its `Supervisor`."""
+
+    def __init__(
+        self,
+        supervisor: Supervisor,
+        assignment: Assignment,
+        column_names: list[str],
+        awaited_splits: list[int],
+        now: float,
+    ) -> None:
+        """Open the request in `supervisor`. It stays open until `awaited_splits` are profiled or excluded."""
+        column_names, self._id_fields = divide_columns(column_names, supervisor.table.settings)
+        self.column_names = column_names
+        self._supervisor = supervisor
+        self._assignment = assignment
+        self._awaited_splits = awaited_splits
+        self._table = supervisor.table
+        self._start_time, self._reopen_count = now, 0
+        for item in self._table.tables:
+            if item.profiled_columns != column_names:
+                item.profiled_columns, item.profiled_splits, item.profile_sum = column_names, set(), ProfileSum()
+        self._open_request(supervisor.is_included, now)
+
+    def add_part(self, part: Part) -> None:
+        table = self._table
+        for index, profile in part.profiles.items():
+            item, offset = table.tables[age := table.get_age(index)], table.offsets[age]
+            if index - offset not in item.profiled_splits:
+                item.profiled_splits.add(index - offset)
+                item.profile_sum.add_profile(profile)
+                table.set_size(index, profile.size)
+
+    def change_splits(self, is_included: np.ndarray, now: float) -> bool:
+        """Adopt `is_included`, and return whether `request` remains valid. No profile is discarded."""
+        if not (self._collector.is_covered & is_included & ~self._supervisor.is_included).any():
+            self._supervisor.set_included(is_included, now)
+            return True
+        self._reopen_count += 1  # A request accepts each split once, so it would await a readmitted one forever.
+        self._open_request(is_included, now)
+        return False
+
+    def may_close(self, assessment: Assessment, timing: TimingSettings, now: float) -> bool:
+        """A late file costs a repetition, so it gets the disconnect grace, or as long as the quorum has taken."""
+        quorum_time = self._supervisor.quorum_time
+        grace = max(timing.disconnect_grace_seconds, quorum_time - self._start_time)
+        has_late = assessment.has_status(SplitStatus.SILENT, SplitStatus.OVERDUE, SplitStatus.SLOW)
+        if quorum_time == math.inf or (has_late and now < quorum_time + grace):
+            return False
+        has_awaited = (assessment.statuses[self._awaited_splits] != SplitStatus.COVERED).any()
+        return self._supervisor.may_close(assessment, is_awaited=bool(has_awaited), is_start=True, now=now)
+
+    def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
+        total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
+        encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
+        if id_fields := assign_edges(self._id_fields, total.sample_sum.samples, previous_encoding):
+            encoding = replace(encoding, id_fields=id_fields)
+        return assign_origins(encoding, total.sketches.merge_columns(), previous_encoding)
+
+    def sum_profiles(self) -> ProfileSum:
+        total = ProfileSum()
+        for table in self._table.tables:
+            total.add_sum(table.profile_sum)
+        return total
+
+    def record_late_files(self, late_files: LateFiles) -> None:
+        """An invalid file is late too, because another worker or another copy may yet supply it."""
+        failures, is_late = (
+            self._supervisor.scheduler.readers.failures,
+            ~self._table.build_mask(self._list_profiled_splits()),
+        )
+        too_large = {index for index, item in failures.items() if item.required_memory_limit}
+        late_files.set_splits(self._table, is_late, self._supervisor.exclusion.invalid_splits.keys() - too_large)
+
+    def _list_profiled_splits(self) -> list[int]:
+        pairs = zip(self._table.tables, self._table.offsets, strict=False)
+        return [offset + index for item, offset in pairs for index in item.profiled_splits]
+
+    def _open_request(self, is_included: np.ndarray, now: float) -> None:
+        supervisor, columns = self._supervisor, encode_value(Columns(tuple(self.column_names)))
+        digest = compute_digest(encode_value((columns, supervisor.layout_id, self._reopen_count)))[:32]
+        self.request = RoundRequest(
+            tag=RoundTag(self._assignment.retrain_id, 0, self._assignment.epoch, digest),
+            dimension=1,
+            reference_digest=None,
+            task=b"",
+            layout_id=supervisor.layout_id,
+            columns=columns,
+        )
+        self._collector = Collector(self.request, None, len(self._table))
+        supervisor.open_request(self._collector, is_included, self._list_profiled_splits(), now)
+
+
+def _is_refused(supervisor: Supervisor, index: int) -> bool:
+    failures = supervisor.scheduler.readers.failures.get(index)
+    causes = failures.causes.values() if failures else ()
+    return any(cause.is_input_error and not cause.required_memory_limit for cause in causes)
+
+
+def _list_keys(table: SplitTable, index: int) -> list[tuple[str, str]]:
+    """Return the snapshot with each path of the split, or with each shard name of a placeholder."""
+    split = table.records[index].split
+    names = [file.path for file in split.files] if split else table.shards[table.shard_indices[index]].names
+    return [(table.snapshots[table.get_age(index)], name) for name in names]
+
+
+def _find_splits(table: SplitTable, keys: set[tuple[str, str]]) -> list[int]:
+    snapshots = {snapshot for snapshot, _ in keys}
+    return [
+        index
+        for age, snapshot in enumerate(table.snapshots)
+        if snapshot in snapshots
+        for index in range(table.offsets[age], table.offsets[age + 1])
+        if (split := table.records[index].split)
+        and any((snapshot, file.path) in keys or (snapshot, file.shard) in keys for file in split.files)
+    ]

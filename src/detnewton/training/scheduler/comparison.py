@@ -1,0 +1,259 @@
+"""The workers' copies of one snapshot, and the verification of each shard.
+
+A copy matches its fingerprint source, or is absent.
+"""
+
+from collections import ChainMap, defaultdict
+
+from detnewton.formats.block_lists import select_regions
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.splits import FileEntry, Split
+from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
+from detnewton.training.scheduler.readers import list_shard_names
+from detnewton.training.scheduler.registry import ShardRegistry
+from detnewton.training.scheduler.shard_verification import RootHash, ShardCopy, ShardVerification, ShardVerifier
+from detnewton.training.scheduler.snapshot_table import SnapshotTable
+from detnewton.training.scheduler.workers import Worker
+
+_NO_REPORT = ShardFingerprints({})
+
+
+class SnapshotComparison:
+    """For one retrain. It compares a shard again when something about it has changed."""
+
+    def __init__(self, catalog: Catalog, root_hashes: dict[FileEntry, RootHash], registry: ShardRegistry) -> None:
+        """`root_hashes` are the leader's successful results. They outlive the retrain."""
+        self.catalog = catalog
+        self.registry = registry
+        self.root_hashes = root_hashes
+        self.verifications: dict[str, ShardVerification] = {}
+        """By shard, if it has or had a copy, a registration or a designated worker."""
+        self.file_inventories: dict[Worker, FileInventory] = {}
+        """As reported, of the workers that have copies."""
+        self.reports: dict[Worker, SnapshotFingerprints] = {}
+        self.root_readers: dict[Worker, FileInventory] = {}
+        """The workers whose files are those that the leader has listed. They need no fingerprints."""
+        self.schema_paths: dict[Worker, list[str]] = {}
+        """Of the inventories, if this is the newest snapshot."""
+        self._root_failures: dict[FileEntry, RootHash] = {}
+        self._listing_digests: dict[Worker, str] = {}
+        self._shards = catalog.shards_by_name
+        self._copies: dict[str, dict[Worker, list[FileEntry]]] = defaultdict(dict)
+        self._designated_workers: dict[str, set[Worker]] = defaultdict(set)
+        """`_copies` and `_designated_workers` are by shard."""
+        self._root_files: dict[str, dict[str, FileEntry]] = {}
+        self._changed_shards = set(registry.registrations)
+
+    def set_file_inventory(self, worker: Worker, file_inventory: FileInventory, is_repeated: bool) -> None:
+        """`is_repeated` means that the snapshot is in `Inventory.repeated_snapshots`."""
+        if file_inventory.files is None and worker not in self.file_inventories:  # It changes no shard's copies.
+            self.root_readers[worker] = file_inventory
+            return
+        self.revisit_worker(worker)
+        self._listing_digests[worker] = file_inventory.digest if file_inventory.is_marked and not is_repeated else ""
+        if self.file_inventories.get(worker) == file_inventory:
+            return
+        for name in self._list_held_shards(worker):
+            del self._copies[name][worker]
+        for mapping in (self.file_inventories, self.reports, self.root_readers):
+            mapping.pop(worker, None)
+        if file_inventory.files is None or (
+            file_inventory.is_root_path and all(map(self._is_root_file, file_inventory.files))
+        ):
+            self.root_readers[worker] = file_inventory
+            return
+        self.file_inventories[worker] = file_inventory
+        for file in file_inventory.files:
+            self._copies[file.shard].setdefault(worker, []).append(file)
+        self.revisit_worker(worker)
+
+    def get_listing_digest(self, worker: Worker) -> str:
+        """Return `ShardCopy.listing_digest`."""
+        return self._listing_digests.get(worker, "")
+
+    def list_unlisted_registrants(self) -> set[str]:
+        """Return the names of the designated workers whose first listing may show that another's copies are stale."""
+        names = set[str]()
+        for shard in filter(self._copies.get, self.registry.list_inherited_shards()):
+            workers = self._designated_workers[shard]
+            if not any(worker in self._listing_digests for worker in workers):
+                names |= {worker.name for worker in workers} or {self.registry.registrations[shard].worker}
+        return names
+
+    def set_report(self, worker: Worker, report: SnapshotFingerprints) -> None:
+        if worker not in self.reports or self.reports[worker].digest != report.digest:
+            self.reports[worker] = report
+            self.revisit_worker(worker)
+
+    def revisit_worker(self, worker: Worker) -> None:
+        """Compare its shards again."""
+        self._changed_shards |= self._list_held_shards(worker)
+        for name in list_shard_names(worker) if worker.is_designated else ():
+            if name in self._shards and not self._shards[name].files:
+                self._designated_workers[name].add(worker)
+                self._changed_shards.add(name)
+
+    def settle_confirmation(self, shard: str, is_confirmed: bool) -> None:
+        self.registry.settle_confirmation(shard, is_confirmed)
+        self._changed_shards.add(shard)
+
+    def set_root_hash(self, file: FileEntry, root_hash: RootHash) -> None:
+        results = self.root_hashes if root_hash.fingerprint else self._root_failures
+        if results.get(file) != root_hash:
+            results[file] = root_hash
+            self._changed_shards.add(file.shard)
+
+    def update_verifications(self) -> set[Worker] | None:
+        """Return the workers whose verifications have changed, or None if no shard was compared."""
+        names, self._changed_shards, workers = self._changed_shards & self._shards.keys(), set(), set()
+        for name in sorted(names):
+            old = self.verifications.get(name) or ShardVerification()
+            new = self.verifications[name] = self._verify_shard(name)
+            for worker in self._copies[name]:
+                has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)
+                if has_other_paths or old.rejections.get(worker) != new.rejections.get(worker):
+                    workers.add(worker)
+        return workers if names else None
+
+    def get_expected_fingerprint(self, file: FileEntry) -> str:
+        """`file` is a table's. An unlisted one keeps the fingerprint that the table was built with."""
+        if not self.get_root_files(file.shard):
+            return file.fingerprint
+        return (
+            self.verifications[file.shard].expected_fingerprints.get(file.path, "")
+            if file.shard in self.verifications
+            else ""
+        )
+
+    def list_fingerprints(self, worker: Worker, split: Split) -> list[str]:
+        """Return the item of `Allocation.fingerprints`."""
+        fingerprints = []
+        for file in split.files:
+            fingerprint = file.fingerprint if worker in self.root_readers else self.get_expected_fingerprint(file)
+            block_list = self.catalog.block_lists.get(fingerprint, "")
+            if not block_list and file.shard in self.verifications:
+                block_list = self.verifications[file.shard].root_block_lists.get(fingerprint, "")
+            fingerprints.append(f"{fingerprint} {select_regions(block_list, split)}".rstrip())
+        return fingerprints
+
+    def is_verified(self, worker: Worker, file: FileEntry) -> bool:
+        verification = self.verifications.get(file.shard)
+        is_current = worker in self.reports or (
+            self.catalog.has_expected_fingerprints and file.shard not in self._changed_shards
+        )
+        return verification is not None and is_current and file.path in verification.verified_paths.get(worker, ())
+
+    def find_rejections(self, worker: Worker) -> dict[FileEntry, str]:
+        verifications = filter(None, map(self.verifications.get, sorted(self._list_held_shards(worker))))
+        return {
+            file: cause
+            for verification in verifications
+            for file, cause in verification.rejections.get(worker, {}).items()
+        }
+
+    def is_stalled(self, worker: Worker, file: FileEntry) -> bool:
+        return file.shard in self.verifications and (worker, file) in self.verifications[file.shard].stalled_copies
+
+    def get_root_files(self, shard: str) -> dict[str, FileEntry]:
+        """Return the files that the leader has listed, by path."""
+        if shard not in self._root_files:
+            files = self._shards[shard].files if shard in self._shards else None
+            self._root_files[shard] = {file.path: file for file in files or ()}
+        return self._root_files[shard]
+
+    def list_unlisted_files(self) -> dict[str, dict[str, FileEntry]]:
+        """Return, by shard and path, the files that the leader has not listed."""
+        return {name: verification.files for name, verification in self.verifications.items() if verification.files}
+
+    def contradicts_table(self, table: SnapshotTable) -> bool:
+        """Return whether `table` has other unlisted files. A fingerprint that is awaited contradicts nothing."""
+        table_files = list_table_files(table)
+        for name, verification in self.verifications.items():
+            known = table_files.get(name, {})
+            if not (verification.may_lack_files or known.keys() <= verification.files.keys()):
+                return True
+            for path, file in verification.files.items():
+                is_decided = file.fingerprint or path in verification.ambiguous_paths
+                if path not in known or (is_decided and file.fingerprint != known[path].fingerprint):
+                    return True
+        return False
+
+    def has_other_byte_counts(self, table: SnapshotTable) -> bool:
+        """Return whether `table` has the byte count of a root file that contradicts a verified copy."""
+        return any(
+            item.byte_count != file.byte_count
+            for verification in self.verifications.values()
+            for path, file in verification.resized_files.items()
+            if (split := table.records[table.file_splits[path][0]].split)
+            for item in split.files
+            if item.path == path
+        )
+
+    def list_changed_root_files(self, table: SnapshotTable) -> list[FileEntry]:
+        """Return the listed files of `table` that differ from the catalog's."""
+        if table.catalog_key == self.catalog.key:
+            return []
+        splits = (r.split for r in table.records if r.split and table.shards[r.shard_index].is_listed)
+        return [
+            file for split in splits for file in split.files if self.get_root_files(file.shard).get(file.path) != file
+        ]
+
+    def _verify_shard(self, name: str) -> ShardVerification:
+        copies, holders = (
+            [],
+            {worker: list[FileEntry]() for worker in self._designated_workers[name]} | self._copies[name],
+        )
+        for worker, files in sorted(holders.items(), key=lambda item: item[0].name):
+            reports = self.reports[worker].shards if worker in self.reports else None
+            report = (reports or {}).get(name, _NO_REPORT)
+            copies.append(
+                ShardCopy(worker, files, report, self.get_listing_digest(worker), self.schema_paths.get(worker, []))
+            )
+        verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies, self.catalog)
+        if root_files:
+            return verifier.verify_root_shard(ChainMap(self.root_hashes, self._root_failures))
+        return verifier.verify_unlisted_shard(self.registry, self._find_obstacle(name))
+
+    def _find_obstacle(self, name: str) -> str:
+        """Return why nothing is known of the designated worker's disk, unless it is down. No timeout applies."""
+        workers = sorted(self._designated_workers[name], key=lambda worker: worker.name)
+        if len(workers) > 1:
+            return (
+                f"shard {name!r}: workers {workers[0].name!r} and {workers[1].name!r} are both designated: replace one "
+                "credential by one with `--role standby`, then cancel the retrain and submit it again"
+            )
+        if workers and workers[0].is_connected and workers[0] not in self._listing_digests:
+            return (
+                f"shard {name!r}: its designated worker {workers[0].name!r} has not listed its files yet; "
+                "if its disk hangs, stop it"
+            )
+        return ""
+
+    def _is_root_file(self, file: FileEntry) -> bool:
+        listed = self.get_root_files(file.shard).get(file.path)
+        return listed is not None and listed.identity == file.identity
+
+    def _list_held_shards(self, worker: Worker) -> set[str]:
+        return (
+            {file.shard for file in self.file_inventories[worker].files or ()}
+            if worker in self.file_inventories
+            else set()
+        )
+
+
+def list_table_files(table: SnapshotTable) -> dict[str, dict[str, FileEntry]]:
+    """Return the result of `SnapshotComparison.list_unlisted_files` that `table` was built from."""
+    files: dict[str, dict[str, FileEntry]] = {}
+    for record in () if table.is_listed else table.records:
+        for file in record.split.files if record.split and not table.shards[record.shard_index].is_listed else ():
+            files.setdefault(file.shard, {})[file.path] = file
+    return files
+
+
+def keeps_expected_fingerprints(table: SnapshotTable, previous: SnapshotTable) -> bool:
+    """Return whether each unlisted file that had an expected fingerprint in `previous` has the same in `table`."""
+    new_files, old_files = (
+        {path: file.fingerprint for files in list_table_files(item).values() for path, file in files.items()}
+        for item in (table, previous)
+    )
+    return all(fingerprint in ("", new_files.get(path)) for path, fingerprint in old_files.items())

@@ -1,0 +1,257 @@
+"""Which workers can read each split of a table, and which have failed to."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from detnewton.training.scheduler.messages import SplitFailure
+from detnewton.training.scheduler.split_table import SplitTable
+from detnewton.training.scheduler.workers import Worker
+
+_CONFIRMING_FAILURE_COUNT = 3
+"""A split is suspected once this many workers that read others have failed it. It is still offered to every reader."""
+
+
+@dataclass(eq=False, slots=True)
+class Volume:
+    """Splits of one snapshot with their readers: a site's files in the leader's storage, or one worker's copies."""
+
+    indices: np.ndarray
+    workers: list[Worker]
+    is_shared: bool
+    queue: dict[int, None] = field(default_factory=dict)
+    """Its splits that have no primary. The last is dealt first."""
+
+    def list_splits(self) -> list[int]:
+        return list(self.indices.tolist())
+
+
+@dataclass(slots=True)
+class ReadFailures:
+    """Of one split."""
+
+    causes: dict[Worker, SplitFailure] = field(default_factory=dict)
+    counts: Counter[Worker] = field(default_factory=Counter)
+    last_time: float = 0.0
+    required_memory_limit: int = 0
+    """The highest of `causes`."""
+
+
+class Readers:
+    """A snapshot's volumes are built on demand, so one that is wholly cached costs nothing."""
+
+    def __init__(
+        self, table: SplitTable, workers: dict[str, Worker], site_readers: Mapping[str, tuple[str, ...]] = {}
+    ) -> None:
+        self.table = table
+        self.failures: dict[int, ReadFailures] = {}
+        self.partly_held_splits: set[int] = set()
+        """Packed splits of which a worker has only some files, as when they were planned in its absence."""
+        self.awaited_memory_limit = 0
+        """That of a worker which is absent, and may return."""
+        self._workers = workers
+        self._remote_sites = {
+            reader: [site for site, names in site_readers.items() if reader in names and site not in (reader, "")]
+            for reader in set().union(*site_readers.values())
+        }
+        """By a worker's site: the other sites whose files it may read."""
+        self._volumes: dict[int, dict[Worker | str, Volume]] = {}
+        """By age, then by worker or by site."""
+        self._split_volumes: list[tuple[Volume, ...]] = [()] * len(table)
+
+    def update_worker(self, worker: Worker) -> list[Volume]:
+        """Take in the worker's new inventory. Return the volumes that are new."""
+        for index, failures in self.failures.items():
+            # A copy that was rejected after a failed load is untried again if it is repaired.
+            if (cause := failures.causes.get(worker)) and not (cause.is_input_error or self.is_reader(worker, index)):
+                del failures.causes[worker], failures.counts[worker]
+        return [volume for age in self._volumes if (volume := self._add_worker(worker, age))]
+
+    def get_volumes(self, index: int) -> tuple[Volume, ...]:
+        if not self._split_volumes[index]:
+            self._get_age_volumes(self.table.get_age(index))
+        return self._split_volumes[index]
+
+    def list_worker_volumes(self, worker: Worker) -> list[Volume]:
+        """Return those of its volumes that have queued splits, newest first. Those of other sites come last."""
+        found, remote = list[Volume](), list[Volume]()
+        for age, volumes in sorted(self._volumes.items()):
+            keys = (worker.site, "") if worker.file_inventories[age].files is None else (worker,)
+            found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
+            if self._remote_sites and worker.file_inventories[age].files is None:
+                sites = self._remote_sites.get(worker.site, ())
+                remote += [volumes[site] for site in sites if site in volumes and volumes[site].queue]
+        return found + remote
+
+    def list_unloaded_copies(self, worker: Worker) -> list[int]:
+        """Return the splits of the newest snapshot on the worker's own disk that no worker has loaded yet."""
+        volume = self._volumes.get(0, {}).get(worker)
+        return volume.indices[np.isnan(self.table.training_weights[volume.indices])].tolist() if volume else []
+
+    def list_workers_without_files(self, age: int) -> list[Worker]:
+        """Return the usable workers whose own disks have no file of snapshot `age`, not even an unverified copy."""
+        return [
+            worker
+            for worker in self._workers.values()
+            if worker.is_usable and worker.inventory and not worker.inventory.error
+            if worker.file_inventories[age].files == []
+            and not (worker.has_pending_copies or worker.rejected_copies.get(age))
+        ]
+
+    def list_queued_volumes(self) -> list[Volume]:
+        return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
+
+    def iterate_readers(self, index: int) -> Iterator[Worker]:
+        """Yield the usable workers with a copy of the split that has not proved invalid, or too large for them."""
+        causes = self.failures[index].causes if index in self.failures else {}
+        refusing = [
+            worker for worker, cause in causes.items() if cause.is_input_error and not cause.required_memory_limit
+        ]
+        volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
+        readers = (worker for volume in volumes for worker in volume.workers if worker.is_usable)
+        if required_limit := self.failures[index].required_memory_limit if causes else 0:
+            return (
+                worker for worker in readers if worker.inventory and worker.inventory.memory_limit >= required_limit
+            )
+        return readers
+
+    def count_failures(self, worker: Worker, index: int) -> int:
+        return self.failures[index].counts[worker] if index in self.failures else 0
+
+    def add_failure(self, worker: Worker, index: int, failure: SplitFailure, now: float) -> None:
+        failures = self.failures.setdefault(index, ReadFailures())
+        failures.causes[worker], failures.last_time = failure, now
+        failures.counts[worker] += 1
+        failures.required_memory_limit = max(cause.required_memory_limit for cause in failures.causes.values())
+
+    def clear_failures(self, index: int) -> None:
+        """The split has been read. A copy that is invalid stays so."""
+        if (failures := self.failures.get(index)) is None:
+            return
+        for worker in [worker for worker, cause in failures.causes.items() if not cause.is_input_error]:
+            worker.read_error = failures.causes.pop(worker).message
+            del failures.counts[worker]
+        if not failures.causes:
+            del self.failures[index]
+
+    def iterate_untried_readers(self, index: int) -> Iterator[Worker]:
+        return (worker for worker in self.iterate_readers(index) if not self.count_failures(worker, index))
+
+    def is_suspected(self, index: int) -> bool:
+        causes = self.failures[index].causes if index in self.failures else {}
+        confirming_count = sum(worker.has_read and not cause.is_input_error for worker, cause in causes.items())
+        return confirming_count >= _CONFIRMING_FAILURE_COUNT or not any(self.iterate_untried_readers(index))
+
+    def find_invalid_splits(self) -> dict[int, str]:
+        """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
+        errors, awaited_splits = {}, set(self.list_awaited_splits())
+        for index, failures in self.failures.items():
+            refusals = {worker.name: cause.message for worker, cause in failures.causes.items() if cause.is_input_error}
+            record, volumes = self.table.records[index], self.get_volumes(index)
+            # Another copy was valid when it was loaded, and its worker may return.
+            has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
+            may_fit_elsewhere = failures.required_memory_limit and (
+                index in awaited_splits
+                # The limit of a worker without an inventory is unknown.
+                or any(w.is_connected and w.shard is None and w.inventory is None for w in self._workers.values())
+            )
+            if refusals and not (has_valid_copy or may_fit_elsewhere or any(self.iterate_readers(index))):
+                errors[index] = next(iter(refusals.values()))
+                if any(cause.is_shard_invalid for cause in failures.causes.values()):
+                    errors |= dict.fromkeys(self._list_sibling_splits(index), errors[index])
+        return errors
+
+    def list_awaited_splits(self) -> list[int]:
+        """Return those that are too large for a worker, and would fit one that may return."""
+        return [i for i, item in self.failures.items() if 0 < item.required_memory_limit <= self.awaited_memory_limit]
+
+    def list_revoked_splits(self, worker: Worker) -> list[int]:
+        """Return its primaries in unlisted shards whose copies are rejected, for a cause that it may not see itself."""
+        indices = set[int]()
+        for age, files in worker.rejected_copies.items():
+            table, offset = self.table.tables[age], self.table.offsets[age]
+            splits = (index for file in files for index in table.file_splits.get(file.path, ()))
+            indices.update(offset + i for i in splits if not table.shards[table.records[i].shard_index].is_listed)
+        return sorted(filter(worker.primaries.__contains__, indices))
+
+    def find_stalled_copy_splits(self) -> set[int]:
+        """Return the splits with a copy on a usable worker whose verification waits for a stalled read."""
+        indices = set[int]()
+        for worker in self._workers.values():
+            for age, files in worker.stalled_copies.items() if worker.stalled_copies and worker.is_usable else ():
+                table, offset = self.table.tables[age], self.table.offsets[age]
+                indices.update(offset + index for file in files for index in table.file_splits.get(file.path, ()))
+        return indices
+
+    def find_error(self, index: int) -> str | None:
+        """Return the most specific error that was reported for the split."""
+        causes = self.failures[index].causes.values() if index in self.failures else ()
+        if (failure := max(causes, key=lambda cause: cause.is_input_error, default=None)) and failure.is_input_error:
+            return failure.message
+        age, split = self.table.get_age(index), self.table.records[index].split
+        name = self.table.shards[self.table.shard_indices[index]].shard
+        for worker in self._workers.values():
+            for copy, cause in worker.rejected_copies.get(age, {}).items():
+                if any(copy.path == file.path for file in split.files) if split else copy.shard == name:
+                    return cause
+        if failure:
+            return failure.message
+        for worker in self._workers.values():
+            if worker.inventory is None or worker.has_pending_copies or name not in list_shard_names(worker):
+                continue
+            if error := worker.error or worker.inventory.error:
+                return error
+            if split is None:
+                return f"shard {name!r}: worker {worker.name!r} has none of its files"
+            if not self.is_reader(worker, index):
+                file = f"{split.file.path} with {split.file.byte_count} bytes"
+                return f"shard {name!r}: the files have changed or are incomplete: worker {worker.name!r} has no {file}"
+        return None
+
+    def is_reader(self, worker: Worker, index: int) -> bool:
+        return any(worker in volume.workers for volume in self.get_volumes(index))
+
+    def _list_sibling_splits(self, index: int) -> list[int]:
+        """Return the splits of the same shard."""
+        age, shard_index = self.table.get_age(index), self.table.records[index].shard_index
+        return [self.table.offsets[age] + other for other in self.table.tables[age].list_shard_splits(shard_index)]
+
+    def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
+        if age not in self._volumes:
+            self._volumes[age] = {}
+            for site, indices in self.table.tables[age].site_splits.items():
+                self._add_volume(age, site, indices, [])
+            for worker in self._workers.values():
+                if worker.inventory is not None:
+                    self._add_worker(worker, age)
+        return self._volumes[age]
+
+    def _add_worker(self, worker: Worker, age: int) -> Volume | None:
+        volumes, file_inventory = self._volumes[age], worker.file_inventories[age]
+        if old := volumes.pop(worker, None):
+            for index in old.list_splits():
+                self._split_volumes[index] = tuple(v for v in self._split_volumes[index] if v is not old)
+        sites = {worker.site, "", *self._remote_sites.get(worker.site, ())}
+        for shared in (volumes[site] for site in sites if site in volumes):
+            if (worker in shared.workers) != (file_inventory.files is None):
+                (shared.workers.append if file_inventory.files is None else shared.workers.remove)(worker)
+        if file_inventory.files is None:
+            return None
+        indices, partial_indices = self.table.tables[age].match_file_inventory(file_inventory)
+        self.partly_held_splits.update(self.table.offsets[age] + index for index in partial_indices)
+        return self._add_volume(age, worker, indices, [worker])
+
+    def _add_volume(self, age: int, key: Worker | str, table_indices: list[int], workers: list[Worker]) -> Volume:
+        indices = np.array(table_indices, np.intp) + self.table.offsets[age]
+        volume = self._volumes[age][key] = Volume(indices, workers, is_shared=isinstance(key, str))
+        split_volumes, added = self._split_volumes, (volume,)
+        for index in volume.list_splits():
+            split_volumes[index] += added
+        return volume
+
+
+def list_shard_names(worker: Worker) -> tuple[str, ...]:
+    """Return the names that the shard of the worker's credential has without and with `site_roots`."""
+    return () if worker.shard is None else (worker.shard, f"{worker.site}/{worker.shard}")

@@ -1,0 +1,92 @@
+"""What a model remembers of its accepted snapshots. It is in the version's entry, so a revert restores it."""
+
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.model import Model
+from detnewton.validation.named_table import NamedTable
+from detnewton.validation.snapshot_statistics import RECENT_SNAPSHOT_COUNT, SnapshotStatistics
+from detnewton.validation.units import ColumnScales
+
+_SAMPLED_SNAPSHOT_STRIDE = 7
+_SAMPLED_SNAPSHOT_COUNT = 100
+"""Before the recent snapshots, every seventh is kept: each hour of the day, over a month. A sale can be that long."""
+
+
+class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
+    """How the model in service was fitted."""
+
+    optimism: float | None = None
+    """Of its log-loss, over the variance of its labels. None if it was not scored."""
+    copy_factor: float | None = None
+    """Its clicks over its distinct clicks. None if that was not measured."""
+    keys: list[str] = []
+    """Of the snapshots of its window."""
+    row_count: int | None = None
+    """`Model.row_count`, which stands in for its volume if `Baseline.is_lost`."""
+    mean_terms: np.ndarray | None = None
+    """Each feature's coefficient times its mean on the training rows, by sorted name."""
+    mean_offset: float | None = None
+    """Of its offset column."""
+
+
+class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
+    label: str | None = None
+    configured_sites: list[str] = []
+    traffic: list[SnapshotStatistics] = []
+    """In the order of acceptance."""
+    accepted_keys: list[str] = []
+    """Of the snapshots whose traffic is accepted with all of their rows; see `compute_snapshot_key`."""
+    effective_click_counts: list[float] = []
+    """The volumes that the recent published models were trained on."""
+    feature_names: list[str] = []
+    """The columns of `scales`."""
+    scales: list[ColumnScales] = []
+    """The units in use, then those that they replaced, newest first."""
+    are_scales_stale: bool = False
+    """The model in service has a window of one, which measures no units and may have changed them."""
+    provisional_columns: list[str] = []
+    """Those whose units in use have been measured only in snapshots with excluded splits."""
+    column_digest: str = ""
+    compatible_keys: list[str] = []
+    """Of the snapshots that have the input columns of `column_digest`, in the units in use."""
+    served: ServedFit = ServedFit()
+    is_lost: bool = False
+    """A model is in service, but its accepted snapshots are unknown. Its own predictions replace them."""
+    segments: NamedTable | None = None
+    """See `accept_segments`."""
+    profiles: NamedTable | None = None
+    """See `accept_profiles`."""
+    id_profiles: NamedTable | None = None
+    """The same for the id fields."""
+    id_gains: NamedTable | None = None
+    """See `accept_fields`."""
+
+    def encode_blob(self) -> bytes:
+        return zlib.compress(encode_value(self))
+
+    @classmethod
+    def decode_blob(cls, blob: bytes) -> "Baseline":
+        return decode_value(zlib.decompress(blob), cls)
+
+
+def build_unknown_baseline(model: Model) -> Baseline:
+    """Return the baseline of a model in service that has no stored one."""
+    return Baseline(label=model.label, served=ServedFit(row_count=model.row_count), is_lost=True)
+
+
+def append_statistics(accepted: Sequence[SnapshotStatistics], added: SnapshotStatistics) -> list[SnapshotStatistics]:
+    """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position."""
+    number = accepted[-1].number + 1 if accepted else 0
+    for index, item in enumerate(accepted):
+        is_same_content = item.key == added.key if item.key else item.click_rate == added.click_rate
+        if item.snapshot == added.snapshot and is_same_content:
+            return [*accepted[:index], replace(added, number=item.number), *accepted[index + 1 :]]
+    traffic = [*accepted, replace(added, number=number)]
+    sampled = [item for item in traffic[:-RECENT_SNAPSHOT_COUNT] if item.number % _SAMPLED_SNAPSHOT_STRIDE == 0]
+    return sampled[-_SAMPLED_SNAPSHOT_COUNT:] + traffic[-RECENT_SNAPSHOT_COUNT:]

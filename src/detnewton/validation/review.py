@@ -1,0 +1,193 @@
+"""One retrain's state in judging its snapshots: what it asks of the workers, and the sums that have arrived."""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import FailedCheck
+from detnewton.formats.settings import TrainingSettings
+from detnewton.model.encoding import Encoding, group_feature_names
+from detnewton.optimizer.responses import Response, get_part_key
+from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
+from detnewton.optimizer.statistics.loss_sums import LossSums, combine_losses
+from detnewton.optimizer.statistics.served_sums import ServedSums, combine_served_sums
+from detnewton.optimizer.statistics.snapshot_sums import (
+    ColumnSums,
+    ScoreSums,
+    SnapshotQuery,
+    combine_columns,
+    combine_scores,
+)
+from detnewton.optimizer.update import Update
+from detnewton.validation.baseline import Baseline
+from detnewton.validation.ledger import compute_snapshot_key
+from detnewton.validation.named_table import NamedTable
+from detnewton.validation.served_model import InputChange
+from detnewton.validation.units import ColumnScales, DeviationChange
+
+
+class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
+    """What only the coordinator knows."""
+
+    baseline: Baseline = Baseline()
+    """That of the model in service."""
+    configured_sites: list[str] = []
+    suspended_sites: tuple[str, ...] = ()
+    failed_check: FailedCheck | None = None
+    """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
+    is_independent: bool = False
+    """`snapshots.independent_windows`"""
+
+
+class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    round_number: int
+    sites: dict[str, ScoreSums]
+
+    @property
+    def weight_sum(self) -> float:
+        return sum(scores.weight_sum for scores in self.sites.values())
+
+
+class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    scales: list[ColumnScales]
+    """The next `Baseline.scales`."""
+    provisional_columns: list[str] = []
+    """The next `Baseline.provisional_columns`."""
+    changes_units: bool = False
+    failed_check: FailedCheck | None = None
+    deviation_changes: dict[int, list[DeviationChange]] = {}
+    """By age, for the snapshots that have any."""
+    profiles: NamedTable | None = None
+    """The next `Baseline.profiles`."""
+    older_profiles: NamedTable | None = None
+    """`profiles` without the newest snapshot, if it has a shifted column, so that the next window judges it again."""
+    value_checks: list[FailedCheck] = []
+    """The newest snapshot's default values, and its contradiction of a majority."""
+
+
+class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
+    """It is stored in each checkpoint. Lists and mappings are by age."""
+
+    baseline: Baseline
+    """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
+    snapshots: list[str]
+    keys: list[str]
+    snapshot_ages: tuple[int, ...] = ()
+    """`RetrainSpec.snapshot_ages`"""
+    failed_check: FailedCheck | None = None
+    is_independent: bool = False
+    """For `failed_check` and `is_independent`, see `ReviewContext`."""
+    input_change: InputChange = InputChange()
+    scores: dict[int, list[RoundScores]] = {}
+    """Oldest first. Each covers more of the snapshot than all later ones."""
+    columns: dict[int, ColumnSums] = {}
+    """Until `column_decision` replaces them."""
+    modes: dict[int, ColumnModes] = {}
+    """Likewise."""
+    column_decision: ColumnDecision | None = None
+    losses: dict[int, LossSums] = {}
+    """By the round of each point that the optimizer may still verify, and by the last round."""
+    served_version: int | None = None
+    """Of the model in service, unless that has another label."""
+    served_sums: ServedSums | None = None
+    """From the round that covered the most rows of the newest snapshot."""
+
+    def build_query(self, settings: TrainingSettings) -> SnapshotQuery:
+        """Ask for the newest snapshot, and for the older ones that have no verdict."""
+        ungated_ages = [] if self.served_version is None else [0]
+        return SnapshotQuery(
+            len(self.keys),
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
+            self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
+        )
+
+    def _list_ages(self, judged_keys: set[str]) -> list[int]:
+        return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
+
+    def discard_sums(self) -> "Review":
+        return replace(self, scores={}, columns={}, modes={}, column_decision=None, losses={}, served_sums=None)
+
+    def add_responses(self, responses: list[Response], round_number: int) -> "Review":
+        column_parts = defaultdict(list, {age: [sums] for age, sums in self.columns.items()})
+        mode_parts = defaultdict(list, {age: [modes] for age, modes in self.modes.items()})
+        score_parts: dict[int, dict[str, list[ScoreSums]]] = defaultdict(lambda: defaultdict(list))
+        served_parts: list[ServedSums] = []
+        for response in sorted(responses, key=get_part_key):
+            if sums := response.contribution.snapshot_sums:
+                served_parts += [sums.served] if sums.served else []
+                for age, column_sums in sums.columns.items():
+                    column_parts[age].append(column_sums)
+                for age, modes in sums.modes.items():
+                    mode_parts[age].append(modes)
+                for age, score_sums in sums.scores.items():
+                    score_parts[age][response.site].append(score_sums)
+        scores = dict(self.scores)
+        for age, sites in score_parts.items():
+            added = RoundScores(round_number, {site: combine_scores(parts) for site, parts in sites.items()})
+            # The samples' weight sums vary slightly with the allocation.
+            scores[age] = [*(item for item in scores.get(age, ()) if item.weight_sum > 1.02 * added.weight_sum), added]
+        served = filter(None, [combine_served_sums(served_parts) if served_parts else None, self.served_sums])
+        return replace(
+            self,
+            served_sums=max(served, key=lambda sums: (sums.row_count, not sums.is_estimate), default=None),
+            scores=scores,
+            columns={age: combine_columns(item) for age, item in column_parts.items()},
+            modes={age: combine_modes(item) for age, item in mode_parts.items()},
+        )
+
+    def add_losses(self, responses: list[Response], update: Update) -> "Review":
+        state, losses, index = update.state, dict(self.losses), update.step.decision.candidate
+        all_sums = (response.contribution.snapshot_sums for response in sorted(responses, key=get_part_key))
+        if parts := [sums.losses for sums in all_sums if sums and sums.losses]:
+            losses[state.round_count] = combine_losses(parts).select_candidate(index or 0)
+        round_numbers = {state.round_count, *(point.round_number for point in (state.accepted, *state.points) if point)}
+        return replace(self, losses={number: sums for number, sums in losses.items() if number in round_numbers})
+
+    def select_scores(self, age: int, first_round_number: int) -> dict[str, ScoreSums]:
+        """Return the scores of the round, from `first_round_number` on, that covered most of the snapshot."""
+        return next((item.sites for item in self.scores.get(age, ()) if item.round_number >= first_round_number), {})
+
+
+def start_review(
+    catalogs: list[Catalog],
+    settings: TrainingSettings,
+    feature_names: list[str],
+    encoding: Encoding | None,
+    context: ReviewContext,
+    input_change: InputChange | None = None,
+    snapshot_ages: tuple[int, ...] = (),
+    served_version: int | None = None,
+) -> Review:
+    """`feature_names` are in the optimizer's order."""
+    baseline = context.baseline
+    if context.is_independent or baseline.label not in (None, settings.label):
+        baseline, input_change, served_version = Baseline(), None, None
+    removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
+    input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
+    column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
+
+    def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
+        return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
+
+    return Review(
+        baseline=replace(
+            baseline,
+            label=settings.label,
+            configured_sites=context.configured_sites,
+            traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
+            feature_names=feature_names if settings.window > 1 or baseline.scales else [],
+            scales=select_columns(baseline.scales),
+            column_digest=column_digest,
+            compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
+        ),
+        snapshots=[catalog.snapshot for catalog in catalogs],
+        keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
+        snapshot_ages=snapshot_ages,
+        failed_check=context.failed_check,
+        is_independent=context.is_independent,
+        input_change=input_change or InputChange(),
+        served_version=served_version,
+    )

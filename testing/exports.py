@@ -1,0 +1,30 @@
+"""A model's exports, loaded and called on a data frame as docs/serving.md describes."""
+
+import json
+
+import onnxruntime
+import skops.io
+
+from detnewton.model.export.formats import ExportFormat, export_model
+
+
+def load_onnx(model, directory):
+    export_model(model, ExportFormat.ONNX, directory / "model.onnx")
+    session = onnxruntime.InferenceSession(directory / "model.onnx", providers=["CPUExecutionProvider"])
+    metadata = session.get_modelmeta().custom_metadata_map
+
+    def predict_frame(frame):
+        categories = frame[json.loads(metadata.get("categorical_columns", "[]"))]
+        inputs = {
+            "features": frame[json.loads(metadata["input_columns"])].to_numpy(float),
+            "categories": categories.astype(object).astype("string").to_numpy(object, na_value=""),
+        }
+        return session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})[0]
+
+    return predict_frame
+
+
+def load_skops(model, directory):
+    export_model(model, ExportFormat.SKOPS, directory / "model.skops")
+    estimator = skops.io.load(directory / "model.skops")
+    return lambda frame: estimator.predict_proba(frame)[:, 1]

@@ -1,0 +1,52 @@
+"""The held-out rows of a table."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from detnewton.cluster.training import open_trainer
+from detnewton.datasets.table_logs.roots import find_current_files
+from detnewton.formats.settings import TrainingSettings
+from detnewton.loading.holdout import select_key_columns
+from detnewton.readers.tables import open_table
+from testing.tables import L2, create_rows
+
+
+def train_with_holdout(path, worker_count):
+    settings = TrainingSettings(l2=L2, features=("x", "y"), holdout_fraction=0.1)
+    with open_trainer(path, settings, worker_count=worker_count) as trainer:
+        return trainer.run_retrain()
+
+
+@pytest.mark.parametrize("has_text_key", [False, True])
+def test_reordering_compaction_and_vacuum_keep_the_rows(tmp_path, has_text_key):
+    for seed in range(3):
+        rows = create_rows(1, seed).to_pydict()
+        if has_text_key:
+            rows |= {"x": np.sign(rows["x"]), "y": np.sign(rows["y"]), "id": [f"{seed}-{row}" for row in range(3000)]}
+        if seed == 2:
+            rows["added"] = np.arange(3000.0)
+        write_deltalake(tmp_path / "table", pa.table(rows), partition_by=["hour"], mode="append", schema_mode="merge")
+    before = train_with_holdout(tmp_path / "table", 2)
+    DeltaTable(tmp_path / "table").optimize.z_order(["y"])
+    assert len(DeltaTable(tmp_path / "table").vacuum(0, dry_run=False, enforce_retention_duration=False)) == 3
+    after = train_with_holdout(tmp_path / "table", 1)
+    assert 800 < before.held_out.row_count < 1000
+    assert after.held_out.row_count == before.held_out.row_count
+    assert after.held_out.click_rate == pytest.approx(before.held_out.click_rate)
+    np.testing.assert_allclose(after.model.coefficients, before.model.coefficients, atol=2e-4)
+
+
+def test_repeated_rows_are_sampled_independently(tmp_path):
+    rows = create_rows(1, 0, 9000).to_pydict()
+    write_deltalake(tmp_path / "table", pa.table(rows | {"x": np.sign(rows["x"]), "y": np.sign(rows["y"])}))
+    held_out = train_with_holdout(tmp_path / "table", 1).held_out
+    assert 800 < held_out.row_count < 1000
+    assert held_out.click_rate == pytest.approx(0.5, abs=0.06)
+
+
+@pytest.mark.xfail(strict=True, reason="rows that repeat are held out by their file and index")
+def test_repeated_rows_have_keys(tmp_path):
+    write_deltalake(tmp_path, pa.table({"x": np.arange(1000) % 2}))
+    assert select_key_columns(open_table(find_current_files(str(tmp_path))[0], TrainingSettings()))

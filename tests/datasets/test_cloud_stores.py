@@ -1,0 +1,95 @@
+"""Commands and a cluster on emulated GCS and Azure buckets."""
+
+import gzip
+import json
+
+import pyarrow as pa
+import pytest
+
+from detnewton.datasets.snapshots import find_files, list_snapshots
+from detnewton.readers.errors import DataUnavailableError
+from testing.commands import run_command
+from testing.emulators import run_azure_emulator, run_gcs_emulator
+from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
+
+
+@pytest.fixture(scope="module", params=[run_gcs_emulator, run_azure_emulator], ids=["gcs", "azure"])
+def bucket(request):
+    with request.param() as bucket:
+        yield bucket
+
+
+def upload_snapshot(bucket, path, seed):
+    tables = [generate_table((seed, index)) for index in range(3)]
+    bucket.put_object(f"{path}/part-0.parquet", encode_table(tables[0]))
+    bucket.put_object(f"{path}/region=eu/part-1.csv.gz", gzip.compress(encode_table(tables[1], "csv")))
+    bucket.put_object(f"{path}/part-2.arrow", encode_table(tables[2], "arrow"))
+    bucket.put_object(f"{path}/_SUCCESS", b"")
+    return pa.concat_tables(tables)
+
+
+def test_manifest_train_and_evaluate(bucket, tmp_path):
+    a, b, labels = upload_snapshot(bucket, "single/hour 1", 0).columns
+    uri = bucket.format_uri("single/hour 1")
+    result = run_command("manifest", uri, "--write")
+    assert result.returncode == 0, result.stderr
+    assert_optimal(train_model(tmp_path, uri), [a, b], labels)
+    assert json.loads(run_command("evaluate", tmp_path / "model.json", uri, "--json").stdout)["row_count"] == len(a)
+
+
+def test_cluster_retrains_a_window_and_its_correction(bucket, start_cluster, tmp_path):
+    older = upload_snapshot(bucket, "root/dt=2027-01-08/hour=23", 1)
+    (tmp_path / "unused").mkdir()
+    options = "--workers=2", f"--set=snapshots.root={bucket.format_uri('root')}"
+    client = start_cluster(tmp_path / "unused", *options, replica_count=1).client
+    for seed in 2, 3:
+        newest = upload_snapshot(bucket, "root/dt=2027-01-09/hour=00", seed)
+        retrain_id = client.submit_retrain("dt=2027-01-09/hour=00", window=2, holdout_fraction=0)
+        *_, status = client.follow_retrain(retrain_id, timeout_seconds=60)
+        assert status.state == "published", status.reason
+        a, b, labels = pa.concat_tables([older, newest]).columns
+        assert_optimal(client.get_model(status.version), [a, b], labels)
+
+
+def test_absent_directory_and_replaced_object_are_unavailable(bucket):
+    with pytest.raises(DataUnavailableError, match="absent") as raised:
+        find_files(bucket.format_uri("absent"))
+    assert isinstance(raised.value.__cause__, FileNotFoundError) and "sig=" not in str(raised.value)
+    bucket.put_object("replaced/a.csv", b"a,label\n1,0\n")
+    (file,) = find_files(bucket.format_uri("replaced/a.csv"))
+    file.check_unchanged()
+    bucket.put_object("replaced/a.csv", b"a,label\n1,0\n2,1\n")
+    with pytest.raises(DataUnavailableError):
+        file.check_unchanged()
+
+
+@pytest.mark.parametrize("is_federated", [False, True])
+def test_gcs_directories_need_no_marker_objects(tmp_path, monkeypatch, is_federated):
+    if is_federated:
+        (tmp_path / "credentials.json").write_text('{"type": "external_account"}')
+        monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(tmp_path / "credentials.json"))
+    with run_gcs_emulator() as bucket:
+        for name in (names := ["hour 1", "time=05%3A00"]):
+            bucket.put_object(f"root/{name}/a.csv", b"a,label\n")
+        assert list_snapshots(bucket.format_uri("root")) == names
+        assert list_snapshots(bucket.format_uri("")) == ["root"]
+
+
+def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():
+    with run_azure_emulator() as bucket:
+        bucket.put_object("hour/a.csv", b"a,label\n1,0\n")
+        (file,) = find_files(uri := bucket.format_uri("hour"))
+        with pytest.raises(DataUnavailableError, match="access is denied") as raised:
+            find_files(uri.replace("sig=", "sig=AAAA"))
+        assert isinstance(raised.value.__cause__, PermissionError)
+    with pytest.raises(ConnectionError, match=r"hour/a\.csv") as raised:
+        list(file.read_blocks(0, 4))
+    assert "sig=" not in str(raised.value)
+
+
+def test_immediate_rewrite_to_the_same_size_changes_the_version(bucket):
+    versions = set()
+    for index in range(3):
+        bucket.put_object("rewritten/a.csv", b"a,label\n%d,0\n" % index)
+        versions.add(find_files(bucket.format_uri("rewritten"))[0].version)
+    assert len(versions) == 3

@@ -1,0 +1,75 @@
+"""Partitions without their own marker."""
+
+import os
+
+import pytest
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.errors import DetnewtonError
+from detnewton.nodes.coordinator.inputs.discovery import discover_pattern, find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError, create_location
+from testing.listings import create_files, get_names, run_listing
+
+OLDER, NEWEST = "dt=2027-01-08/hour=08", "dt=2027-01-08/hour=09"
+
+
+def create_file(root, name, modification_time):
+    create_files(root, name)
+    os.utime(root / name, (modification_time, modification_time))
+
+
+@pytest.fixture
+def root(tmp_path):
+    for name in f"{OLDER}/a.parquet", f"{OLDER}/b.parquet":
+        create_file(tmp_path, name, 100)
+    create_file(tmp_path, f"{NEWEST}/c.parquet", 200)
+    return tmp_path
+
+
+def find_scheduled_name(config):
+    return find_newest_snapshot(create_location(config), "_SUCCESS", "dt=%F/hour=%H", None)[0]
+
+
+def test_schedule_needs_a_pattern(root):
+    with pytest.raises(DetnewtonError, match="set snapshot_pattern"):
+        discover_pattern(create_location(SnapshotSettings(root=str(root), completion="job-commit")), "_SUCCESS")
+
+
+@pytest.mark.parametrize("require_marker", [False, True])
+def test_undeclared_completion_names_the_setting(root, require_marker):
+    create_file(root, "_SUCCESS", 300)
+    with pytest.raises(IncompleteSnapshotError, match=r"snapshots\.completion"):
+        run_listing(SnapshotSettings(root=str(root), require_marker=require_marker), NEWEST)
+
+
+@pytest.mark.parametrize("marker_path", ["_SUCCESS", "dt=2027-01-08/_SUCCESS"])
+def test_parent_marker_completes_only_the_files_before_it(root, marker_path):
+    config = SnapshotSettings(root=str(root), completion="parent-marker")
+    create_file(root, marker_path, 150)
+    assert find_scheduled_name(config) == OLDER
+    for name in NEWEST, "dt=2027-01-08/hour=10":
+        with pytest.raises(IncompleteSnapshotError):
+            run_listing(config, name)
+    create_file(root, marker_path, 200)
+    assert find_scheduled_name(config) == NEWEST
+    assert get_names(run_listing(config, NEWEST, window=2)) == [NEWEST, OLDER]
+
+
+@pytest.mark.parametrize("require_marker", [False, True])
+@pytest.mark.parametrize(
+    "staged_path",
+    [
+        f".spark-staging-1/{NEWEST}/d.parquet",
+        f"_temporary/0/task_1/{NEWEST}/d.parquet",
+        "dt=2027-01-08/.hive-staging_1/-ext-10000/hour=09/000001_0",
+        f"{NEWEST}/.part-0-1.inprogress.7",
+    ],
+)
+def test_job_commit_waits_for_the_staged_files_of_its_own_partition(root, staged_path, require_marker):
+    config = SnapshotSettings(root=str(root), completion="job-commit", require_marker=require_marker)
+    create_files(root, staged_path, f"{NEWEST}/e.parquet")
+    assert find_scheduled_name(config) == OLDER
+    with pytest.raises(IncompleteSnapshotError):
+        run_listing(config, NEWEST)
+    (root / staged_path).unlink()
+    assert get_names(run_listing(config, NEWEST, window=2)) == [NEWEST, OLDER]

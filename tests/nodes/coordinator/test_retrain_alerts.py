@@ -1,0 +1,78 @@
+"""What `status` and the gauges report for a retrain that is late, or whose round cannot be saved."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+
+from detnewton.control.commands import SubmitRetrain
+from detnewton.control.state import FileSet
+from detnewton.nodes.coordinator.http.monitoring import get_metrics
+from detnewton.nodes.coordinator.leadership.leader import Leader
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.reporting.status import read_cluster_status
+from testing.prometheus import parse_samples
+from testing.waiting import wait_until_async
+from tests.nodes.coordinator.idle_leader import build_request
+
+
+@asynccontextmanager
+async def run_idle_replica(config):
+    """Yield a replica that leads, and neither runs a retrain nor looks for its snapshot."""
+
+    async def wait_until_cancelled(*_):
+        await asyncio.Event().wait()
+
+    with (
+        patch.object(Leader, "_run_target", wait_until_cancelled),
+        patch("detnewton.nodes.coordinator.leadership.leader.watch_snapshots", wait_until_cancelled),
+    ):
+        async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task = tasks.create_task(replica.run())
+            await wait_until_async(lambda: replica.leader.term)
+            yield replica
+            task.cancel()
+
+
+async def submit_retrain(replica, model="default", age_seconds=0, waiting_reason=""):
+    term, now = replica.leader.term, time.time() - age_seconds
+    request, listing = build_request(term.state, "hour-1", model), FileSet(snapshot_key="key", digest="digest")
+    with patch("detnewton.nodes.coordinator.leadership.term.time", SimpleNamespace(time=lambda: now)):
+        await term.execute_command(SubmitRetrain(request, waiting_reason or listing))
+    return request.compute_id()
+
+
+async def read_gauge(replica, name):
+    response = await get_metrics(SimpleNamespace(replica=replica))
+    return parse_samples(response.body.decode()).get((f"detnewton_{name}",))
+
+
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+async def test_later_requests_hide_no_late_retrain(deployment, waiting_reason):
+    age_seconds = deployment.config.timing.deadline_seconds + 1
+    async with run_idle_replica(deployment.config) as replica:
+        late_id = await submit_retrain(replica, "default", age_seconds, "no marker")
+        for name in ("first", "second", "third"):
+            await submit_retrain(replica, name, waiting_reason=waiting_reason)
+            problems = (await read_cluster_status(replica)).problems
+            assert [problem.retrain_id for problem in problems if problem.retrain_id] == [late_id]
+            assert await read_gauge(replica, "retrain_age_seconds") >= age_seconds
+
+
+@pytest.mark.parametrize("has_resigned", [False, True])
+async def test_failed_write_sets_the_delay_gauge(deployment, has_resigned):
+    async with run_idle_replica(deployment.config) as replica:
+        with patch.object(Leader, "get_commit_problem", return_value="no room"):
+            assert not await read_gauge(replica, "retrain_delayed")
+        await submit_retrain(replica, "default")
+        assert not await read_gauge(replica, "retrain_delayed")
+        with (
+            patch.object(Leader, "get_commit_problem", return_value="no room"),
+            patch.object(replica.leader, "term", None if has_resigned else replica.leader.term),
+        ):
+            assert (await read_cluster_status(replica)).retrain.state == "delayed"
+            assert await read_gauge(replica, "retrain_delayed") == 1

@@ -1,0 +1,57 @@
+"""One process holds a worker's name, whichever paths the processes connect through."""
+
+import pytest
+
+from detnewton.training.retrain.messages import RejectionReason
+from detnewton.training.scheduler.messages import WorkerProgress
+from testing.waiting import wait_until_async
+from tests.network_faults.harness import build_allocation, build_assignment
+
+
+async def test_one_pool_credential_serves_many_workers(network):
+    replica = await network.start_replica()
+    names = [f"pool:{index}" for index in range(12)]
+    workers = [network.start_scripted_worker(name, [replica.url]) for name in names]
+    await wait_until_async(lambda: replica.get_routes().keys() == set(names))
+    await workers[0].stop()
+
+    await wait_until_async(lambda: replica.get_routes().keys() == set(names[1:]))
+    assert all(worker.opened_link_count == len(worker.uplink.links) > 0 for worker in workers[1:])  # None was closed.
+
+
+@pytest.mark.parametrize("name", ["pool:a", "shard-0"])
+@pytest.mark.parametrize("paths", [(None, None), ("r0", "r0"), ("r0", "r1"), (None, "r0"), ("r0", None)])
+async def test_later_process_holds_the_name_until_it_stops(network, caplog, name, paths):
+    replica = await network.start_replica()
+    urls = {relay: network.start_relay(relay, [replica.url])[0] for relay in ("r0", "r1")}
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.send_allocation(build_allocation(name, [0]))
+
+    def start_process(relay):
+        return network.start_scripted_worker(name, [] if relay else [replica.url], [urls[relay]] if relay else [])
+
+    earlier = start_process(paths[0])
+    await wait_until_async(lambda: earlier.allocation)
+    later = start_process(paths[1])
+
+    def report_until_refused_repeatedly():
+        earlier.report_progress(allocation_number=1)
+        return earlier.opened_link_count >= 4
+
+    await wait_until_async(lambda: later.allocation and len(later.uplink.links) == 2)  # One is a standby.
+    await wait_until_async(report_until_refused_repeatedly)
+    later.report_progress(allocation_number=2)
+    reports = await wait_until_async(lambda: replica.get_messages(WorkerProgress))
+
+    assert [report.allocation_number for report in reports] == [2]
+    assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]
+    assert (later.opened_link_count, replica.get_routes()) == (2, {name: paths[1]})
+    assert f"a process that started later also has the name {name!r}" in caplog.text
+    assert bool(replica.hub.refusal_counts[RejectionReason.DUPLICATE_WORKER]) == (paths != ("r0", "r0"))
+
+    await later.stop()
+    # A refusal that is still in flight makes the earlier process connect once more.
+    await wait_until_async(lambda: len(replica.events) >= 5 and earlier.allocation)
+    await wait_until_async(lambda: replica.get_routes() == {name: paths[0]})
+    assert replica.events[3:5] == [("disconnect", name), ("connect", name)]
+    assert len(replica.events) <= 5 + 2 * 2  # Each of its two links may carry such a refusal.

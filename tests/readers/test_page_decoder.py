@@ -1,0 +1,104 @@
+"""The page decoder against Arrow, on valid and on corrupt files."""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from numpy.testing import assert_array_equal
+
+from detnewton.errors import InputError
+from detnewton.loading.chunks import ChunkLoader
+from detnewton.readers.parquet.kernels.fields import Job
+from testing.loading import load_shard
+from testing.parquet_pages import LAYOUTS, build_table, decode_column, plan_jobs
+
+
+@pytest.mark.parametrize("seed", range(len(LAYOUTS)))
+def test_any_row_range_equals_what_was_written(tmp_path, seed):
+    generator, path = np.random.default_rng(seed), tmp_path / "shard.parquet"
+    for row_count in 1, 7, 601, 20_003:
+        table = build_table(generator, row_count)
+        sizes = {"data_page_size": 3 ** int(generator.integers(6, 13)), "dictionary_pagesize_limit": 20_000}
+        pq.write_table(
+            table, path, row_group_size=int(generator.integers(row_count // 4, row_count)) + 1, **sizes, **LAYOUTS[seed]
+        )
+        start = int(generator.integers(row_count))
+        for rows in range(row_count), range(start, generator.integers(start, row_count) + 1):
+            jobs, content = plan_jobs(path, table.column_names, rows), np.fromfile(path, np.uint8)
+            assert jobs[:, :, Job.IS_DECODED].all()
+            for index, column in enumerate(table.columns):
+                assert_array_equal(decode_column(content, jobs[:, index]), column.to_numpy()[rows])
+
+
+@pytest.mark.parametrize("seed", range(len(LAYOUTS)))
+def test_corrupt_chunk_is_refused_unless_arrow_reads_the_same_values(tmp_path, seed, trial_count=20):
+    generator, path = np.random.default_rng(seed), tmp_path / "shard.parquet"
+    table = build_table(generator, 900)
+    pq.write_table(table, path, write_batch_size=700, data_page_size=1, write_statistics=False, **LAYOUTS[seed])
+    jobs, original = plan_jobs(path, table.column_names, range(900)), np.fromfile(path, np.uint8)
+    for index, _ in itertools.product(range(table.num_columns), range(trial_count)):
+        start, byte_count = jobs[0, index, [Job.SOURCE_ADDRESS, Job.BYTE_COUNT]]
+        content, offset = original.copy(), start + int(byte_count ** generator.random()) - 1
+        content[offset] ^= generator.integers(1, 256, dtype=np.uint8)
+        values = decode_column(content, jobs[:, index])
+        if values is not None and not np.array_equal(values, table[index]):
+            reader = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
+            expected = reader.read([table.column_names[index]])[0].to_numpy()
+            assert_array_equal(values.astype(expected.dtype), expected)
+
+
+def test_corrupt_type_in_the_schema_is_refused(tmp_path):
+    path = tmp_path / "shard.parquet"
+    pq.write_table(pa.table({"x": np.ones(9, np.float32), "label": np.ones(9)}), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(b"\x15\x08\x25\x02\x18\x01x", b"\x15\x02\x25\x02\x18\x01x"))
+    assert pq.read_schema(path).field("x").type == pa.int32()
+    with pytest.raises(InputError, match="corrupt"):
+        load_shard(tmp_path)
+
+
+def test_corrupt_row_group_count_drops_no_rows(tmp_path):
+    path = tmp_path / "shard.parquet"
+    pq.write_table(pa.table({"x": np.ones(9), "label": np.ones(9)}), path, store_schema=False)
+    path.write_bytes(b"\x16\x10".join(path.read_bytes().rsplit(b"\x16\x12", 1)))
+    assert pq.read_metadata(path).row_group(0).num_rows == 8
+    with pytest.raises(InputError, match="8 rows where the footer states 9"):
+        load_shard(tmp_path)
+
+
+def test_wrong_count_in_a_skipped_page_does_not_shift_the_rows(tmp_path):
+    path, options = tmp_path / "shard.parquet", LAYOUTS[0] | {"use_dictionary": False}
+    pq.write_table(pa.table({"x": np.arange(150.0)}), path, write_batch_size=50, data_page_size=1, **options)
+    jobs, content = plan_jobs(path, ["x"], range(60, 90))[:, 0], np.fromfile(path, np.uint8)
+    assert_array_equal(decode_column(content, jobs), np.arange(60, 90))
+    content[content.tobytes().index(bytes([0x1C, 0x15, 2 * 50])) + 2] = 2 * 49
+    assert decode_column(content, jobs) is None
+
+
+@pytest.mark.parametrize("options", [LAYOUTS[0], LAYOUTS[-1], {"compression": {"float": "zstd"}}])
+def test_loaded_rows_do_not_depend_on_the_decoder(tmp_path, monkeypatch, options):
+    pq.write_table(build_table(np.random.default_rng(0), 5000), tmp_path / "shard.parquet", 1200, **options)
+    arrow_columns, store_from_arrow = set(), ChunkLoader._store_from_arrow
+
+    def record_columns(loader, columns):
+        arrow_columns.update(columns)
+        store_from_arrow(loader, columns)
+
+    monkeypatch.setattr(ChunkLoader, "_store_from_arrow", record_columns)
+    decoded = load_shard(tmp_path, part_count=3)
+    assert arrow_columns == (set() if options in LAYOUTS else {0})
+    monkeypatch.setattr(ChunkLoader, "_store_from_pages", lambda _loader, _columns: set())
+    expected = load_shard(tmp_path, part_count=3)
+    assert decoded.summaries == expected.summaries
+    assert_array_equal(decoded.features, expected.features)
+
+
+@pytest.mark.parametrize("options", LAYOUTS[::3])
+@pytest.mark.parametrize("row", [1, 500, 1003])
+def test_null_is_found_without_statistics(tmp_path, options, row):
+    values = pa.array(np.ones(1003), mask=np.arange(1003) == row - 1)
+    table = pa.table({"x": values, "label": np.ones(1003)})
+    pq.write_table(table, tmp_path / "shard.parquet", write_statistics=False, **options)
+    with pytest.raises(InputError, match=f"column 'x', row {row}: the cell is null"):
+        load_shard(tmp_path)

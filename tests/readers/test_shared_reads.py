@@ -1,0 +1,284 @@
+"""Concurrent retrains in one pipeline: what they share, and that each gets the rows that it would get alone."""
+
+import dataclasses
+import gc
+import random
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.feather
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache.pipeline import ColumnKey, SplitPipeline, SplitSource
+from detnewton.cache.scans import MemoryPolicy
+from detnewton.datasets.snapshots import find_files
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split
+from detnewton.numerics.hessian import HessianBuilder
+from detnewton.numerics.moments import combine_moments
+from detnewton.objective.basis import Basis
+from detnewton.objective.penalty import Penalty
+from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.summaries.anchor import Anchor
+from detnewton.optimizer.task import Frame
+from testing.waiting import wait_until
+
+NAMES = tuple(f"x{index:02}" for index in range(40))
+POLICIES = MemoryPolicy.STREAM, MemoryPolicy.SUMMARIZE, MemoryPolicy.RESUMMARIZE
+WRITERS = {
+    "parquet": partial(pq.write_table, use_dictionary=False),
+    "csv": pyarrow.csv.write_csv,
+    "arrow": pyarrow.feather.write_feather,
+}
+
+
+def build_columns(names=NAMES, **settings):
+    return ColumnKey(DataSettings(features=tuple(names), **settings), tuple(names))
+
+
+MODELS = {
+    "clicks": build_columns(NAMES[:32], holdout_fraction=0.1),
+    "conversions": build_columns(NAMES[3:], label="conversion", where="label = 1"),
+    "weighted": build_columns(NAMES[1::2], weight="weight", negative_sampling_rate=0.5),
+    "germany": build_columns(NAMES[::3], where="country = 'de'"),
+    "copy": build_columns(NAMES[:32], holdout_fraction=0.1),
+}
+
+
+def write_sources(directory, row_counts, suffix="parquet", edit_columns=lambda _columns: None):
+    for index, row_count in enumerate(row_counts):
+        generator = np.random.default_rng(index)
+        columns = dict(zip(NAMES, generator.random((len(NAMES), row_count), np.float32), strict=True))
+        labels = generator.random(row_count) < 0.3
+        columns |= {
+            "x03": generator.random(row_count),
+            "x09": 1e6 + generator.random(row_count),
+            "x39": generator.random(row_count),
+            "label": labels.astype(np.int8),
+            "conversion": pa.array(np.where(generator.random(row_count) < 0.2, 1, -1), pa.int8(), mask=~labels),
+            "weight": generator.integers(3, size=row_count, dtype=np.int8),
+            "country": generator.choice(["de", "fr"], row_count),
+        }
+        edit_columns(columns)
+        WRITERS[suffix](pa.table(columns), directory / f"part-{index:03}.{suffix}")
+    files = find_files(str(directory))
+    entries = [FileEntry(0, "shard", file.path.rpartition("/")[2], file.size, file.is_splittable) for file in files]
+    return {index: SplitSource(Split(entries[index]), (file,), "hour", 0, False) for index, file in enumerate(files)}
+
+
+def build_point(columns):
+    coefficients = np.array([np.sin(NAMES.index(name)) / 4 for name in columns.feature_names])
+    return np.append(coefficients, -coefficients @ np.where(np.array(columns.feature_names) == "x09", 1e6, 0.5))
+
+
+def set_anchor(pipeline, slot, policy):
+    count, centers = len(names := MODELS[slot].feature_names), np.where(np.array(names) == "x09", 1e6, 0.5)
+    basis, penalty = Basis(centers, centers * 0, np.full(count, 0.3)), Penalty(*np.zeros((2, count + 1)))
+    model = CurvatureModel(Frame(basis=basis, penalty=penalty, group_shares={"": 1.0}, mean_curvature=0.2), None)
+    pipeline.set_policy(policy, lambda: Anchor(build_point(MODELS[slot]), model), slot)
+
+
+def sum_scan(pipeline, scan, columns):
+    """Return the loss, the gradient, the Hessian and the moments' fields."""
+    point, count = build_point(columns), len(columns.feature_names)
+    builder = HessianBuilder(np.zeros(count), np.ones(count), np.eye(count + 1), np.eye(count + 1), np.inf, 1.0, 1)
+
+    def sum_chunk(item):
+        totals = [0.0, 0.0, 0.0]
+        for part in item[2].slices:
+            (sums,) = part.evaluate_points([point])
+            hessian = builder.compute_hessian(part.block, sums.margins, item[2].moments).matrix
+            terms = sums.loss, sums.products + sums.residual * part.block.shifts, hessian
+            totals = [total + term for total, term in zip(totals, terms, strict=True)]
+        return *totals, item[2].moments
+
+    *sums, moments = zip(*map(sum_chunk, pipeline.read_scan(scan)), strict=True)
+    return [*map(sum, sums), *dataclasses.astuple(combine_moments(moments, count))]
+
+
+def open_slots(pipeline, models, priorities=None):
+    for slot, columns in models.items():
+        pipeline.open_slot(slot, (priorities or {}).get(slot, 0), ["hour"], columns, lambda: None)
+
+
+def start_scans(pipeline, sources, models):
+    with pipeline.start_scans_together():
+        for slot, columns in models.items():
+            pipeline.allocate_splits(sources, columns, ["hour"], slot)
+        return [pipeline.start_scan(sources, slot=slot) for slot in models]
+
+
+def scan_together(pipeline, sources, models):
+    with ThreadPoolExecutor(len(models)) as executor:
+        results = executor.map(partial(sum_scan, pipeline), start_scans(pipeline, sources, models), models.values())
+        return dict(zip(models, results, strict=True))
+
+
+def create_pipeline(memory_limit=10**9):
+    return SplitPipeline(memory_limit, 2, lambda: None)
+
+
+def check_results(pipeline, sources, models, results):
+    for slot, columns in models.items():
+        expected = scan_together(alone := create_pipeline(), sources, {slot: columns})[slot]
+        for actual_value, expected_value in zip(results[slot], expected, strict=True):
+            np.testing.assert_allclose(actual_value, expected_value, rtol=1e-6 if np.ndim(actual_value) == 2 else 1e-8)
+        summaries = ([state.summary for state in item.get_states(slot).values()] for item in (pipeline, alone))
+        for actual, expected in zip(*summaries, strict=True):
+            assert (actual.content_hash, actual.conventions) == (expected.content_hash, expected.conventions)
+            assert (actual.selected_size, actual.weight_sum) == (expected.selected_size, expected.weight_sum)
+
+
+def measure_reads(pipeline, sources):
+    """Return its bytes over those that one model of every feature reads."""
+    scan_together(alone := create_pipeline(), sources, {"": build_columns()})
+    return pipeline.read_byte_count / alone.read_byte_count
+
+
+@pytest.mark.parametrize("suffix", WRITERS)
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_concurrent_models_share_one_read_and_one_copy_of_the_features(tmp_path, suffix, is_packed):
+    sources, pipeline = write_sources(tmp_path, [9000, 300, 4000], suffix), create_pipeline()
+    if is_packed:
+        first, *others = (source.split.file for source in sources.values())
+        files = tuple(source.files[0] for source in sources.values())
+        sources = {0: sources[0]._replace(split=Split(first, packed_files=tuple(others)), files=files)}
+    open_slots(pipeline, MODELS)
+    # The first model's loads start before the others have an allocation.
+    results = {slot: scan_together(pipeline, sources, {slot: MODELS[slot]})[slot] for slot in MODELS}
+
+    check_results(pipeline, sources, MODELS, results)
+    assert measure_reads(pipeline, sources) < 1.1
+    assert len({rows.stored for split in pipeline._splits for rows in split.cached.chunks.values()}) == len(sources)
+
+
+def test_late_models_read_only_the_columns_that_are_not_in_memory(tmp_path):
+    sources, pipeline = write_sources(tmp_path, [70_000, 30_000]), create_pipeline()
+    for slot in MODELS:
+        scan_together(pipeline, sources, {slot: MODELS[slot]})
+
+    check_results(pipeline, sources, MODELS, scan_together(pipeline, sources, MODELS))
+    assert measure_reads(pipeline, sources) < 1.2
+    assert len({rows.stored for split in pipeline._splits for rows in split.cached.chunks.values()}) == 2
+    gc.collect()
+    assert pipeline._cache.used_byte_count == pipeline._count_allocated_bytes()
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"label": "conversion"}, "the cell is null"),
+        ({"label": "absent"}, "'absent' is missing"),
+        ({"label": "mixed"}, "both 0 and -1"),
+        ({"names": NAMES}, "must be finite"),
+    ],
+)
+@pytest.mark.parametrize("is_first", [False, True])
+def test_invalid_column_fails_only_its_own_model(tmp_path, settings, message, is_first):
+    def damage_columns(columns):
+        columns["x38"][-1], columns["mixed"] = np.inf, columns["weight"] - 1
+
+    sources, pipeline = write_sources(tmp_path, [3000] * 3, edit_columns=damage_columns), create_pipeline()
+    healthy, broken = (
+        {slot: MODELS[slot] for slot in ("clicks", "weighted")},
+        build_columns(**{"names": NAMES[:8]} | settings),
+    )
+    open_slots(pipeline, healthy | {"broken": broken})
+    if is_first:
+        pipeline.allocate_splits(sources, broken, ["hour"], "broken")
+    results = scan_together(pipeline, sources, healthy)
+    pipeline.allocate_splits(sources, broken, ["hour"], "broken")
+
+    check_results(pipeline, sources, healthy, results)
+    wait_until(lambda: all(state.failure for state in pipeline.get_states("broken").values()))
+    assert all(message in str(state.failure.error) for state in pipeline.get_states("broken").values())
+
+
+@pytest.mark.parametrize("unselected_value", [np.nan, 1e80, 5.0])
+@pytest.mark.parametrize("is_constant", [False, True])
+def test_unselected_rows_do_not_affect_a_model_that_shares_their_column(tmp_path, unselected_value, is_constant):
+    def replace_cells(columns):
+        columns["x39"] = np.where(columns["label"], 0.1 if is_constant else 1e-3 * columns["x39"], unselected_value)
+
+    sources, pipeline = write_sources(tmp_path, [3000] * 2, edit_columns=replace_cells), create_pipeline()
+    models = {slot: MODELS[slot] for slot in ("clicks", "conversions")}
+
+    results = scan_together(pipeline, sources, models)
+
+    check_results(pipeline, sources, models, results)
+    assert (results["conversions"][-1][-1] == results["conversions"][-2][-1] == 0.1) == is_constant
+
+
+def test_cell_that_a_filter_has_hidden_is_invalid_for_a_late_model(tmp_path):
+    def replace_cells(columns):
+        columns["x20"][columns["label"] == 0] = np.nan
+
+    sources, pipeline = write_sources(tmp_path, [3000], edit_columns=replace_cells), create_pipeline()
+    scan_together(pipeline, sources, {"conversions": MODELS["conversions"]})
+    pipeline.allocate_splits(sources, MODELS["clicks"], ["hour"], "clicks")
+
+    assert "x20" in str(wait_until(lambda: pipeline.get_states("clicks")[0].failure).error)
+
+
+def test_wide_model_of_a_lower_priority_does_not_join_the_load_of_a_narrow_one(tmp_path):
+    sources, pipeline = write_sources(tmp_path, [50_000]), create_pipeline()
+    models = {"narrow": build_columns(NAMES[:2]), "wide": build_columns()}
+    open_slots(pipeline, models, {"narrow": 1})
+
+    scan_together(pipeline, sources, {"narrow": models["narrow"]})
+
+    assert measure_reads(pipeline, sources) < 0.15
+
+
+def test_models_beyond_memory_wait_for_each_others_anchors_and_read_once(tmp_path, used_byte_counts, monkeypatch):
+    monkeypatch.setattr(pipeline_module, "probe_pages", lambda *_: None)  # Here they would be a sixth of the bytes.
+    sources, pipeline = write_sources(tmp_path, [8000] * 30), create_pipeline(20 * 10**6)
+    for slot in MODELS:
+        pipeline.set_policy(MemoryPolicy.HOLD, slot=slot)
+    held_scans = start_scans(pipeline, sources, MODELS)
+    wait_until(lambda: all(any(item.needs_memory for item in pipeline.get_states(slot).values()) for slot in MODELS))
+    with ThreadPoolExecutor(len(MODELS)) as executor:
+        futures = {}
+        for scan, (slot, columns) in zip(held_scans, MODELS.items(), strict=True):
+            pipeline.stop_scan(scan)
+            set_anchor(pipeline, slot, MemoryPolicy.RESUMMARIZE)
+            futures[slot] = executor.submit(sum_scan, pipeline, pipeline.start_scan(sources, slot=slot), columns)
+            wait_until(lambda slot=slot: pipeline.get_states(slot)[0].completed_share == 1)
+
+    assert max(used_byte_counts) <= 20 * 10**6 and measure_reads(pipeline, sources) < 1.1
+    for slot, future in futures.items():
+        expected = scan_together(create_pipeline(), sources, {slot: MODELS[slot]})[slot]
+        np.testing.assert_allclose(np.hstack(future.result()[:2]), np.hstack(expected[:2]), rtol=1e-7)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_independent_scans_under_any_policies_end_with_exact_sums_within_the_limit(
+    tmp_path, used_byte_counts, caplog, seed
+):
+    def run_retrain(slot):
+        generator = random.Random(f"{seed} {slot}")
+        open_slots(pipeline, {slot: MODELS[slot]}, {slot: generator.randrange(2)})
+        for _ in range(3):
+            indices = generator.sample(list(sources), generator.randint(6, len(sources)))
+            if (policy := generator.choice(POLICIES)) is MemoryPolicy.STREAM:
+                pipeline.set_policy(policy, slot=slot)
+            else:
+                set_anchor(pipeline, slot, policy)
+            pipeline.allocate_splits({index: sources[index] for index in indices}, MODELS[slot], ["hour"], slot)
+            loss, *_ = sum_scan(pipeline, pipeline.start_scan(indices, slot=slot), MODELS[slot])
+            assert loss == pytest.approx(sum(losses[index][slot][0] for index in indices), rel=1e-9)
+        pipeline.close_slot(slot)
+
+    sources, pipeline = write_sources(tmp_path, [2000, 500, 6000] * 4), create_pipeline(6 * 10**6)
+    losses = [scan_together(create_pipeline(), {0: source}, MODELS) for source in sources.values()]
+    used_byte_counts.clear()
+    with ThreadPoolExecutor(len(MODELS)) as executor:
+        list(executor.map(run_retrain, MODELS))
+
+    # The summaries of a chunk exist beside its tiles until the last model has made its own.
+    assert max(used_byte_counts) <= 7 * 10**6 and "exceeding memory_limit" not in caplog.text

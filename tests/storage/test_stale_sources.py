@@ -1,0 +1,105 @@
+"""A backup of a replica that is behind its deployment fails, on replica processes."""
+
+import asyncio
+import json
+import shutil
+from contextlib import nullcontext
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.security.certificates import create_ca
+from detnewton.storage.backup.operations import create_backup
+from detnewton.storage.consensus.directory import DATABASE_NAME
+from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log import offline
+from detnewton.storage.log.index import VersionIndex
+from detnewton.storage.log.replica_list import ReplicaList
+from testing.commands import run_command
+from testing.http import send_request
+from testing.retrains import publish_snapshot
+from testing.snapshot_files import write_snapshots
+from testing.waiting import wait_until
+from tests.storage.clusters import get_data_directory
+from tests.storage.replicas import FENCE, publish_versions
+
+
+@pytest.mark.parametrize("options", [[], ["--tls"]])
+def test_backup_of_a_stopped_replica_names_what_it_lacks(start_cluster, tmp_path, monkeypatch, options):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 2), *options)
+    version = publish_snapshot(cluster, "hour-0").version
+    source = get_data_directory(cluster, "replica-2")
+    wait_until(lambda: VersionIndex(source).read_state().complete_version > version)  # The renewal is the last version.
+    assert create_backup(source, tmp_path / "running").omissions == []
+    cluster.kill_node("replica-2")
+    assert create_backup(source, tmp_path / "current").omissions == []
+
+    monkeypatch.setattr(offline, "ARRIVAL_TIMEOUT_SECONDS", 0.1)
+    with monkeypatch.context() as patch:
+        patch.setenv("SSL_CERT_FILE", cluster.ca_file or "")
+        url = f"{cluster.urls[0]}/v1/schedule"
+        wait_until(lambda: send_request(url, cluster.operator_token, "PUT", {"enabled": False})[0] == 200)
+    with pytest.raises(HistoryUnavailableError, match="lacks a change of the control state"):
+        create_backup(source, tmp_path / "refused")
+    publish_snapshot(cluster, "hour-1")
+    with pytest.raises(HistoryUnavailableError, match=f"lacks versions {version + 2} to"):
+        create_backup(source, tmp_path / "refused")
+    assert not any((tmp_path / "refused").iterdir())
+    assert "lacks versions" in create_backup(source, tmp_path / "forced", skips_damaged=True).omissions[0]
+    if options:
+        index = VersionIndex(source)
+        index.write_replica_list(replace(index.read_replica_list(), ca_certificate=create_ca().certificate))
+        with pytest.raises(HistoryUnavailableError, match="replica-0 is running, but its certificate"):
+            create_backup(source, tmp_path / "refused")
+
+
+def test_replica_without_a_quorum_is_a_source_only_with_the_other_disks_or_on_request(start_cluster, tmp_path):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 1))
+    version = publish_snapshot(cluster, "hour-0").version
+    source = get_data_directory(cluster, "replica-2")
+    wait_until(lambda: VersionIndex(source).read_state().complete_version > version)
+    for name in ("replica-0", "replica-1"):
+        cluster.kill_node(name)
+    arguments = ["backup", "--state-directory", source, "--output", tmp_path / "backup", "--json"]
+    result = run_command(*arguments)
+    assert result.returncode == 1 and "versions that replica-0 or replica-1 has saved" in result.stderr
+    cluster.kill_node("replica-2")
+    result = run_command(*arguments)
+    assert result.returncode == 1 and "--allow-stale" in result.stderr
+    result = run_command(*arguments, "--allow-stale")
+    assert result.returncode == 0 and "no replica answers" in json.loads(result.stdout)["omissions"][0]
+    assert create_backup(cluster.state_directory, tmp_path / "whole").omissions == []
+
+
+async def test_replica_without_a_replica_list_is_a_source_only_if_it_is_the_only_one(start_replicas, tmp_path):
+    """A backup has no list either, and needs none."""
+    (replica,) = await start_replicas(1)
+    await publish_versions(replica, 1)
+    replica.index.store_path.mkdir()
+    with pytest.raises(HistoryUnavailableError, match="history/replicas is missing"):
+        create_backup(replica.data_directory, tmp_path / "backup")
+    (replica.index.store_path / DATABASE_NAME).touch()
+    assert create_backup(replica.data_directory, tmp_path / "backup").omissions == []
+    assert create_backup(tmp_path / "backup", tmp_path / "copy").omissions == []
+
+
+@pytest.mark.parametrize("has_unknown_commit", [False, True])
+async def test_majority_of_stopped_disks_is_a_source_unless_a_commit_may_follow(
+    start_replicas, tmp_path, has_unknown_commit
+):
+    leader, *others = replicas = await start_replicas()
+    await publish_versions(leader, 1)
+    for replica in others:
+        await replica.wait_until_complete(1)
+        replica.index.write_replica_list(
+            ReplicaList(urls={item.name: item.url for item in replicas}, ca_certificate=None)
+        )
+        await replica.stop()
+        await replica.serve_routes()
+    if has_unknown_commit:
+        await leader.log.save_documents({"schedule": b"paused"}, FENCE)
+    for replica in replicas:
+        await replica.stop()
+    shutil.rmtree(leader.data_directory)
+    with pytest.raises(HistoryUnavailableError, match="--allow-stale") if has_unknown_commit else nullcontext():
+        assert (await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")).omissions == []

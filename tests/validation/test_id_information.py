@@ -1,0 +1,59 @@
+"""The gate on id models whose ids are shuffled, renumbered, or seen in far fewer rows."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from testing.retrains import retrain_hour
+from tests.validation.campaign_hours import write_hour
+
+
+def generate_columns(seed, row_count=60_000):
+    generator = np.random.default_rng(seed)
+    x, (ads, users) = generator.normal(size=row_count), generator.integers(0, [[300], [10**5]], (2, row_count))
+    return {"x": x, "ad": ads, "user": users, "label": (generator.random(row_count) < expit(x + np.cos(ads) - 2)) * 1}
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--workers=2", "--relays=1", "--ids=ad,user", replica_count=1)
+    write_hour(cluster, 0, generate_columns(0))
+    retrain_hour(cluster, 0)
+    return cluster
+
+
+def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluster):
+    for hour, name in enumerate(["user", "ad", "ad", "user"], 1):
+        np.random.default_rng(0).shuffle((columns := generate_columns(hour))[name])
+        write_hour(cluster, hour, columns)
+    write_hour(cluster, 5, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
+
+    assert retrain_hour(cluster, 1).state == "published"
+    assert "the ids of 'ad' no longer predict the clicks" in retrain_hour(cluster, 2).reason
+    window = retrain_hour(cluster, 4, window=3)
+    assert (window.state, set(window.skipped_snapshots)) == ("published", {"hour-2", "hour-3"})
+    assert retrain_hour(cluster, 5).state == "published"
+
+
+CANCELLED_GAIN = pytest.mark.xfail(strict=True, reason="the older snapshots' effects cancel the candidate's gain")
+
+
+@pytest.mark.parametrize("window", [2, pytest.param(4, marks=CANCELLED_GAIN)])
+def test_renumbered_ids_are_fit_in_a_window(cluster, window):
+    for hour in range(1, window - 1):
+        write_hour(cluster, hour, generate_columns(hour))
+    write_hour(cluster, window - 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
+    assert retrain_hour(cluster, window - 1, window=window).state == "published"
+
+
+@pytest.mark.xfail(strict=True, reason="the noisy loss of a small hour excuses a third of the optimism")
+def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
+    write_hour(cluster, 1, generate_columns(1, 3000))
+    status, rows = retrain_hour(cluster, 1), generate_columns(2)
+
+    margins = [cluster.client.get_model(version).compute_margins(rows) for version in (status.version, "published")]
+    loss, served_loss = np.logaddexp(0, margins * (1 - 2 * rows["label"])).mean(axis=1)
+    expected_ratio = status.gate.expected_log_loss / status.gate.overall.current.log_loss
+    assert status.state == "rejected"
+    assert expected_ratio - 1 == pytest.approx(loss / served_loss - 1, rel=0.35)
