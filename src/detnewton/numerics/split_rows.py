@@ -183,22 +183,21 @@ def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums
     _, column_count, tile_row_count = block.tiles.shape
     shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
     shifts = np.append(block.shifts, 1.0)[shifted_columns]
-    pairs = np.zeros((math.ceil(len(points) / 2), 2, column_count + block.error_tiles.shape[1] + 1))
-    for stored, point in zip(pairs.reshape(-1, pairs.shape[2]), points, strict=False):
+    stored_points = np.zeros((len(points), column_count + block.error_tiles.shape[1] + 1))
+    for stored, point in zip(stored_points, points, strict=True):
         block.spread_coefficients(point[:-1], stored)
         # The intercept may cancel a large shift, and the model must be evaluated as it is written.
         stored[-1] = compute_exact_dot(point[shifted_columns], shifts)
-    pair_sums = np.zeros((len(pairs), 2, pairs.shape[2] + 1))
-    margins = np.empty((len(pairs), 2, len(block.weights)), np.float32)
+    sums = np.zeros((len(points), stored_points.shape[1] + 1))
+    margins = np.empty((len(points), len(block.weights)), np.float32)
     scratch = allocate_aligned((2, tile_row_count), np.float64)
-    is_used = np.zeros(pairs.shape[2] // COLUMN_GROUP_SIZE, bool)
+    is_used = np.zeros(stored_points.shape[1] // COLUMN_GROUP_SIZE, bool)
     is_used[np.append(block.positions, column_count + block.error_positions) // COLUMN_GROUP_SIZE] = True
     rows = block.tiles, block.error_tiles, is_used, block.labels, block.weights, block.offsets
-    call_kernel("accumulate_gradients", *rows, pairs, scratch, pair_sums, margins)
-    sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
+    call_kernel("accumulate_gradients", *rows, stored_points, scratch, sums, margins)
     return [
-        SliceSums(row[-1], row[-2], block.collect_products(row), row_margins.copy())
-        for row, row_margins in zip(sums, margins.reshape(-1, margins.shape[2]), strict=False)
+        SliceSums(row[-1], row[-2], block.collect_products(row), row_margins.copy() if len(points) > 1 else row_margins)
+        for row, row_margins in zip(sums, margins, strict=True)
     ]
 
 

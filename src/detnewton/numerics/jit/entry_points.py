@@ -25,7 +25,7 @@ from detnewton.readers.parquet.kernels import pages, thrift
 
 _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "store_columns": (store_kernel.store_columns, (2, 1, 1, 1, 1, 1, 1, 3, 2, 2, 1)),
-    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 1, 3, 2, 3, 3)),
+    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 1, 2, 2, 2, 2)),
     "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
     "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
     "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),

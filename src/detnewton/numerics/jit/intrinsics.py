@@ -11,17 +11,23 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES
 _INT32 = ir.IntType(32)
 
 
+def emit_prefetch(builder: Any, address: Any) -> None:
+    pointer = builder.inttoptr(address, ir.IntType(8).as_pointer())
+    function_type = ir.FunctionType(ir.VoidType(), [pointer.type, _INT32, _INT32, _INT32])
+    function = builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=function_type)
+    builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])
+
+
+def emit_uncached_store(builder: Any, vector: Any, address: Any) -> None:
+    """`address` must be a multiple of the size of the float32 `vector`."""
+    store = builder.store(vector, builder.inttoptr(address, vector.type.as_pointer()), align=4 * vector.type.count)
+    store.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
+
+
 @intrinsic  # type: ignore[untyped-decorator]
 def prefetch_line(_typing_context: Any, address: Any) -> Any:
     """Start loading the cache line at the integer `address`. An invalid address is harmless."""
-
-    def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
-        pointer = builder.inttoptr(values[0], ir.IntType(8).as_pointer())
-        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, _INT32, _INT32, _INT32])
-        function = builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=function_type)
-        builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])
-
-    return types.void(address), generate
+    return types.void(address), lambda _context, builder, _signature, values: emit_prefetch(builder, values[0])
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -41,8 +47,7 @@ def copy_line_uncached(_typing_context: Any, source: Any, target: Any) -> Any:
     def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
         pointer_type = ir.VectorType(ir.FloatType(), CACHE_LINE_BYTES // 4).as_pointer()
         line = builder.load(builder.inttoptr(values[0], pointer_type), align=1)
-        store = builder.store(line, builder.inttoptr(values[1], pointer_type), align=CACHE_LINE_BYTES)
-        store.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
+        emit_uncached_store(builder, line, values[1])
 
     return types.void(source, target), generate
 

@@ -13,11 +13,11 @@ import numba
 import numpy as np
 
 from detnewton.numerics.jit.intrinsics import prefetch_line
+from detnewton.numerics.jit.matrix_intrinsics import add_group_margins, add_group_products
 from detnewton.numerics.layout import (
     CACHE_LINE_BYTES,
     COLUMN_GROUP_SIZE,
     MAX_MARGIN,
-    ROW_GROUP_SIZE,
 )
 
 Function = TypeVar("Function")
@@ -52,77 +52,64 @@ def accumulate_gradients(
     labels: np.ndarray,
     weights: np.ndarray,
     offsets: np.ndarray,
-    point_pairs: np.ndarray,
+    points: np.ndarray,
     scratch: np.ndarray,
     sums: np.ndarray,
     margins: np.ndarray,
 ) -> None:
-    """Add the weighted gradient and loss of each point to `sums`, (pair_count, 2, dimension + 1).
+    """Add the weighted gradient and loss of each point to its row of `sums`.
 
-    The two points of `point_pairs[p]` share the conversion to float64. A point has a coefficient for each column of
-    `tiles`, then of `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
-    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
-    (pair_count, 2, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
-    `is_used` says which groups of those columns the model has. The others are skipped.
+    Two points share each conversion to float64. A point has a coefficient for each column of `tiles`, then of
+    `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is (2, tile_row_count).
+    A tile is read from memory once, and otherwise from the cache. `margins`, of shape (point_count, row_count),
+    receives every row's margin, clipped to the range in which a row has any curvature. `is_used` says which groups of
+    those columns the model has. The others are skipped.
     """
     tile_count, column_count, row_count = tiles.shape
     for t in range(tile_count):
-        for p in range(len(point_pairs)):
-            for k in range(2):
+        for p in range(0, len(points), 2):
+            count = min(2, len(points) - p)
+            for k in range(count):
                 for i in range(row_count):
-                    scratch[k, i] = offsets[np.uint64(t * row_count + i)] + point_pairs[p, k, -1]
+                    scratch[k, i] = offsets[np.uint64(t * row_count + i)] + points[p + k, -1]
             for part in range(2):
                 tile = error_tiles[t] if part else tiles[t]
-                _add_margins(tile, part * column_count, is_used, point_pairs[p], scratch)
-            for k in range(2):
+                _add_margins(tile, part * column_count, is_used, points[p:], scratch)
+            for k in range(count):
                 for i in range(row_count):
-                    margins[p, k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
-                _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p, k])
+                    margins[p + k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
+                _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p + k])
             for part in range(2):
                 tile = error_tiles[t] if part else tiles[t]
-                _add_column_products(tile, part * column_count, is_used, scratch, sums[p])
+                _add_column_products(tile, part * column_count, is_used, scratch, sums[p:])
 
 
 @compile_kernel()
 def _add_margins(
     tile: np.ndarray, first_column: int, is_used: np.ndarray, points: np.ndarray, margins: np.ndarray
 ) -> None:
-    """Also prefetch the first three quarters of the next tile, at an even rate."""
-    for group in range(len(tile) // COLUMN_GROUP_SIZE):
-        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
-        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
-            continue
-        a0, a1, a2, a3 = points[0, k], points[0, k + 1], points[0, k + 2], points[0, k + 3]
-        b0, b1, b2, b3 = points[1, k], points[1, k + 1], points[1, k + 2], points[1, k + 3]
-        for row_group in range(tile.shape[1] // ROW_GROUP_SIZE):
-            first_cell = j * tile.shape[1] + row_group * ROW_GROUP_SIZE * COLUMN_GROUP_SIZE
-            _prefetch_cells(tile, tile.size + first_cell * 3 // 4, ROW_GROUP_SIZE * COLUMN_GROUP_SIZE * 3 // 4)
-            for n in range(ROW_GROUP_SIZE):
-                i = np.uint64(row_group * ROW_GROUP_SIZE + n)
-                x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
-                margins[0, i] = margins[0, i] + a0 * x0 + a1 * x1 + a2 * x2 + a3 * x3
-                margins[1, i] = margins[1, i] + b0 * x0 + b1 * x1 + b2 * x2 + b3 * x3
+    """Evaluate the first two `points`, or the only one. Also prefetch the first half of the next tile."""
+    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
+        if is_used[np.uint64(first_column + j) // np.uint64(COLUMN_GROUP_SIZE)]:
+            address = np.int64(tile.ctypes.data) + tile.nbytes + j * tile.strides[0] // 2
+            if len(points) > 1:
+                add_group_margins(tile, j, points, first_column + j, margins, 2, address)
+            else:
+                add_group_margins(tile, j, points, first_column + j, margins, 1, address)
 
 
-@compile_kernel(reorders_sums=True)
+@compile_kernel()
 def _add_column_products(
     tile: np.ndarray, first_column: int, is_used: np.ndarray, residuals: np.ndarray, sums: np.ndarray
 ) -> None:
-    """Also prefetch the last quarter of the next tile."""
-    for group in range(len(tile) // COLUMN_GROUP_SIZE):
-        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
-        if not is_used[np.uint64(k) // np.uint64(COLUMN_GROUP_SIZE)]:
-            continue
-        _prefetch_cells(tile, (7 * tile.size + j * tile.shape[1]) // 4, tile.shape[1])
-        a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = 0.0
-        for i in range(tile.shape[1]):
-            x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
-            r, s = residuals[0, i], residuals[1, i]
-            a0, a1, a2, a3 = a0 + r * x0, a1 + r * x1, a2 + r * x2, a3 + r * x3
-            b0, b1, b2, b3 = b0 + s * x0, b1 + s * x1, b2 + s * x2, b3 + s * x3
-        for n in range(COLUMN_GROUP_SIZE):
-            sums[0, np.uint64(k + n)] += (a0, a1, a2, a3)[n]
-            sums[1, np.uint64(k + n)] += (b0, b1, b2, b3)[n]
+    """Add to the first two rows of `sums`, or the only one. Also prefetch the second half of the next tile."""
+    for j in range(0, len(tile), COLUMN_GROUP_SIZE):
+        if is_used[np.uint64(first_column + j) // np.uint64(COLUMN_GROUP_SIZE)]:
+            address = np.int64(tile.ctypes.data) + (3 * tile.nbytes + j * tile.strides[0]) // 2
+            if len(sums) > 1:
+                add_group_products(tile, j, sums, first_column + j, residuals, 2, address)
+            else:
+                add_group_products(tile, j, sums, first_column + j, residuals, 1, address)
 
 
 @compile_kernel()

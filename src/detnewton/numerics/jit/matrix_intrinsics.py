@@ -1,7 +1,7 @@
-"""The register-blocked inner loops of the Hessian kernel. They can be called only from compiled code.
+"""The register-blocked inner loops of the Hessian and gradient kernels. They can be called only from compiled code.
 
 They use explicit vectors, because LLVM's vectoriser chooses 256 bits on many AVX-512 processors, and reduces each sum
-separately. Each keeps `_LANE_COUNT` accumulators, which is half of the vector registers.
+separately. None keeps more than `LANE_COUNT` accumulators, which is half of the vector registers.
 """
 
 from collections.abc import Callable
@@ -12,10 +12,12 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from detnewton.numerics.jit.intrinsics import emit_prefetch
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
 
-_LANE_COUNT = 16 if binding.get_host_cpu_features().get("avx512f") else 8
-_FLOATS = ir.VectorType(ir.FloatType(), _LANE_COUNT)
+LANE_COUNT = 16 if binding.get_host_cpu_features().get("avx512f") else 8
+_FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT // 2)
 _FLAGS = ("contract",)
 
 
@@ -29,17 +31,17 @@ def add_product_block(_typing_context: Any, panel: Any, first: Any, second: Any,
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
         panel, matrix = (_Matrix(context, builder, signature.args[index], values[index]) for index in (0, 4))
         first, second, row_count = values[1:4]
-        width = _LANE_COUNT // COLUMN_GROUP_SIZE
+        width = LANE_COUNT // COLUMN_GROUP_SIZE
         for start in range(0, COLUMN_GROUP_SIZE, width):
 
             def load_operands(row: Any, start: int = start) -> tuple[list[Any], list[Any]]:
                 left = [panel.load_vector(first, a, row, 0) for a in range(COLUMN_GROUP_SIZE)]
                 return left, [panel.load_vector(second, start + b, row, 0) for b in range(width)]
 
-            totals = _sum_lanes(builder, _sum_outer_products(builder, row_count, _LANE_COUNT, load_operands))
+            totals = _sum_lanes(builder, _sum_outer_products(builder, row_count, LANE_COUNT, load_operands))
             for a in range(COLUMN_GROUP_SIZE):
-                part = _select_lanes(builder, totals, totals, range(a * width, (a + 1) * width))
-                matrix.add_vector(first, a, second, start, _widen_floats(builder, part))
+                part = select_lanes(builder, totals, totals, range(a * width, (a + 1) * width))
+                matrix.add_vector(first, a, second, start, widen_floats(builder, part))
 
     return types.void(panel, types.int64, types.int64, types.int64, matrix), generate
 
@@ -53,19 +55,75 @@ def add_sketch_squares(_typing_context: Any, sketch: Any, first: Any, panel: Any
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
         sketch, panel, squares = (_Matrix(context, builder, signature.args[i], values[i]) for i in (0, 2, 4))
-        first, row, width = values[1], values[3], _LANE_COUNT // SKETCH_GROUP_SIZE
-        for start in range(0, ROW_GROUP_SIZE, width * _LANE_COUNT):
-            offsets = range(start, start + width * _LANE_COUNT, _LANE_COUNT)
+        first, row, width = values[1], values[3], LANE_COUNT // SKETCH_GROUP_SIZE
+        for start in range(0, ROW_GROUP_SIZE, width * LANE_COUNT):
+            offsets = range(start, start + width * LANE_COUNT, LANE_COUNT)
 
             def load_operands(column: Any, offsets: range = offsets) -> tuple[list[Any], list[Any]]:
                 left = [sketch.broadcast_cell(first, a, column) for a in range(SKETCH_GROUP_SIZE)]
                 return left, [panel.load_vector(column, 0, row, offset) for offset in offsets]
 
             for index, total in enumerate(_sum_outer_products(builder, sketch.width, 1, load_operands)):
-                wide = _widen_floats(builder, total)
+                wide = widen_floats(builder, total)
                 squares.add_vector(row.type(0), 0, row, offsets[index % width], builder.fmul(wide, wide, flags=_FLAGS))
 
     return types.void(sketch, types.int64, panel, types.int64, squares), generate
+
+
+@intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
+def add_group_margins(
+    _typing_context: Any, tile: Any, column: Any, points: Any, index: Any, margins: Any, count: Any, address: Any
+) -> Any:
+    """Add `points[p, index + a] * tile[column + a]` to `margins[p]`, for each `p` below the constant `count`.
+
+    `a` ranges over `COLUMN_GROUP_SIZE`. It prefetches half as many bytes as it reads of `tile`, from `address` on.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        tile, points, margins = (_Matrix(context, builder, signature.args[i], values[i]) for i in (0, 2, 4))
+        column, index, zero = values[1], values[3], values[1].type(0)
+        coefficients = [
+            [points.broadcast_cell(zero, p, index, a, _DOUBLES) for a in range(COLUMN_GROUP_SIZE)]
+            for p in range(count.literal_value)
+        ]
+        with cgutils.for_range_slice(builder, zero, tile.width, zero.type(_DOUBLES.count)) as (row, _):
+            cells = _load_group(builder, tile, column, row, values[6])
+            for p, point in enumerate(coefficients):
+                total = margins.load_vector(zero, p, row, 0, _DOUBLES)
+                for coefficient, vector in zip(point, cells, strict=True):
+                    total = builder.fadd(total, builder.fmul(coefficient, vector, flags=_FLAGS), flags=_FLAGS)
+                margins.store_vector(zero, p, row, 0, total)
+
+    return types.void(tile, types.int64, points, types.int64, margins, count, types.int64), generate
+
+
+@intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
+def add_group_products(
+    _typing_context: Any, tile: Any, column: Any, sums: Any, index: Any, residuals: Any, count: Any, address: Any
+) -> Any:
+    """Add `residuals[p] @ tile[column + a]` to `sums[p, index + a]`. The rest is as in `add_group_margins`."""
+
+    def generate(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        tile, sums, residuals = (_Matrix(context, builder, signature.args[i], values[i]) for i in (0, 2, 4))
+        column, index, zero = values[1], values[3], values[1].type(0)
+
+        def load_operands(row: Any) -> tuple[list[Any], list[Any]]:
+            left = [residuals.load_vector(zero, p, row, 0, _DOUBLES) for p in range(count.literal_value)]
+            return left, _load_group(builder, tile, column, row, values[6])
+
+        totals = _sum_outer_products(builder, tile.width, _DOUBLES.count, load_operands)
+        for p in range(count.literal_value):
+            group = totals[p * COLUMN_GROUP_SIZE : (p + 1) * COLUMN_GROUP_SIZE]
+            sums.add_vector(zero, p, index, 0, _sum_lanes(builder, group))
+
+    return types.void(tile, types.int64, sums, types.int64, residuals, count, types.int64), generate
+
+
+def _load_group(builder: Any, tile: "_Matrix", column: Any, row: Any, prefetched_address: Any) -> list[Any]:
+    """Return a float64 vector of each column of a group."""
+    emit_prefetch(builder, builder.add(prefetched_address, builder.mul(row, row.type(2 * COLUMN_GROUP_SIZE))))
+    cell_type = ir.VectorType(ir.FloatType(), _DOUBLES.count)
+    return [widen_floats(builder, tile.load_vector(column, a, row, 0, cell_type)) for a in range(COLUMN_GROUP_SIZE)]
 
 
 class _Matrix:
@@ -75,16 +133,19 @@ class _Matrix:
         array = context.make_array(array_type)(context, builder, value)
         self._builder, self._data, self.width = builder, array.data, builder.extract_value(array.shape, 1)
 
-    def load_vector(self, i: Any, i_offset: int, j: Any, j_offset: int) -> Any:
-        return self._builder.load(self._locate_cell(i, i_offset, j, j_offset, _FLOATS), align=4)
+    def load_vector(self, i: Any, i_offset: int, j: Any, j_offset: int, vector_type: Any = _FLOATS) -> Any:
+        return self._builder.load(self._locate_cell(i, i_offset, j, j_offset, vector_type), align=4)
 
-    def broadcast_cell(self, i: Any, i_offset: int, j: Any) -> Any:
-        cell = self._builder.load(self._locate_cell(i, i_offset, j, 0, ir.VectorType(ir.FloatType(), 1)), align=4)
-        return _select_lanes(self._builder, cell, cell, [0] * _LANE_COUNT)
+    def broadcast_cell(self, i: Any, i_offset: int, j: Any, j_offset: int = 0, vector_type: Any = _FLOATS) -> Any:
+        cell = self.load_vector(i, i_offset, j, j_offset, ir.VectorType(vector_type.element, 1))
+        return select_lanes(self._builder, cell, cell, [0] * vector_type.count)
+
+    def store_vector(self, i: Any, i_offset: int, j: Any, j_offset: int, vector: Any) -> None:
+        self._builder.store(vector, self._locate_cell(i, i_offset, j, j_offset, vector.type), align=4)
 
     def add_vector(self, i: Any, i_offset: int, j: Any, j_offset: int, vector: Any) -> None:
-        builder, pointer = self._builder, self._locate_cell(i, i_offset, j, j_offset, vector.type)
-        builder.store(builder.fadd(builder.load(pointer, align=8), vector, flags=_FLAGS), pointer, align=8)
+        total = self._builder.fadd(self.load_vector(i, i_offset, j, j_offset, vector.type), vector, flags=_FLAGS)
+        self.store_vector(i, i_offset, j, j_offset, total)
 
     def _locate_cell(self, i: Any, i_offset: int, j: Any, j_offset: int, value_type: Any) -> Any:
         builder = self._builder
@@ -97,26 +158,38 @@ def _sum_outer_products(
     builder: Any, stop: Any, step: int, load_operands: Callable[[Any], tuple[list[Any], list[Any]]]
 ) -> list[Any]:
     """Emit a loop over `range(0, stop, step)`, and return the lane-wise sums of each left times each right operand."""
-    sums = [cgutils.alloca_once_value(builder, _FLOATS([0.0] * _LANE_COUNT)) for _ in range(_LANE_COUNT)]
+    preceding_block = builder.block
     with cgutils.for_range_slice(builder, stop.type(0), stop, stop.type(step)) as (index, _):
         left, right = load_operands(index)
-        products = (builder.fmul(a, b, flags=_FLAGS) for a in left for b in right)
+        products = [builder.fmul(a, b, flags=_FLAGS) for a in left for b in right]
+        sums = [cgutils.alloca_once(builder, product.type) for product in products]
         for total, product in zip(sums, products, strict=True):
             builder.store(builder.fadd(builder.load(total), product, flags=_FLAGS), total)
+    with builder.goto_block(preceding_block):
+        for total, product in zip(sums, products, strict=True):
+            builder.store(product.type(None), total)
     return [builder.load(total) for total in sums]
 
 
 def _sum_lanes(builder: Any, vectors: list[Any]) -> Any:
-    """Return the vector whose lane `k` is the sum of the lanes of `vectors[k]`."""
-    if len(vectors) == 1:
-        return vectors[0]
-    halves = _sum_lanes(builder, vectors[: len(vectors) // 2]), _sum_lanes(builder, vectors[len(vectors) // 2 :])
-    return builder.fadd(*(_select_lanes(builder, *halves, range(parity, 2 * _LANE_COUNT, 2)) for parity in (0, 1)))
+    """Return the vector whose lane `k` is the sum of the lanes of `vectors[k]`. Both counts are powers of two."""
+
+    def add_neighbours(first: Any, second: Any, count: int) -> Any:
+        return builder.fadd(*(select_lanes(builder, first, second, range(parity, count, 2)) for parity in (0, 1)))
+
+    vector_count = len(vectors)
+    while len(vectors) > 1:
+        pairs = zip(vectors[::2], vectors[1::2], strict=True)
+        vectors = [add_neighbours(first, second, 2 * first.type.count) for first, second in pairs]
+    total = vectors[0]
+    while total.type.count > vector_count:
+        total = add_neighbours(total, total, total.type.count)
+    return total
 
 
-def _select_lanes(builder: Any, first: Any, second: Any, lanes: range | list[int]) -> Any:
+def select_lanes(builder: Any, first: Any, second: Any, lanes: range | list[int]) -> Any:
     return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), len(lanes))(list(lanes)))
 
 
-def _widen_floats(builder: Any, vector: Any) -> Any:
+def widen_floats(builder: Any, vector: Any) -> Any:
     return builder.fpext(vector, ir.VectorType(ir.DoubleType(), vector.type.count))
