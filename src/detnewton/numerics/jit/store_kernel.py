@@ -1,10 +1,13 @@
 """The Numba loop that checks, summarises, hashes and stores decoded columns. `kernels.py` states the conventions."""
 
+from typing import Any
+
 import numpy as np
 from numba import carray
 
 from detnewton.numerics.jit.intrinsics import cast_address, copy_line_uncached, fence_stores
 from detnewton.numerics.jit.kernels import compile_kernel
+from detnewton.numerics.jit.store_intrinsics import copy_and_summarize
 from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Statistic
 
 _MAX_INT64 = 2**63 - 1
@@ -53,13 +56,19 @@ def _store_column(
 ) -> None:
     (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
     shift = _choose_shift(values, sample_rows, scratch)
-    _summarize_values(values, shift, first_row, statistics)
+    row_count, no_sums = tiles.shape[2], (0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0))
+    sums, copied_count = no_sums, len(values) // row_count if values.itemsize == 4 and shift == 0 else 0
+    if copied_count:
+        source, target = np.int64(values.ctypes.data), np.int64(tiles.ctypes.data) + 4 * column * row_count
+        sums = copy_and_summarize(source, target, tiles.strides[0], copied_count, row_count, first_row)
+    start = copied_count * row_count
+    _summarize_values(values[start:], shift, first_row + start, sums, statistics)
     minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
     # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
     origin = min(max(0.0, minimum), maximum)
     if shift == 0 and values.itemsize > 4 and (abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin):
         shift = origin
-        _summarize_values(values, shift, first_row, statistics)
+        _summarize_values(values, shift, first_row, no_sums, statistics)
     statistics[Statistic.SHIFT.value] = shift
     statistics[Statistic.MAGNITUDE.value] = (
         abs(minimum) if abs(minimum) > maximum or minimum != minimum else abs(maximum)
@@ -75,9 +84,8 @@ def _store_column(
         row = np.uint64(click_rows[k])
         click_total += click_weights[k] * (values[row] - shift)
     statistics[Statistic.CLICK_TOTAL.value] = click_total
-    _write_tiles(
-        values, shift, 1 / unit, carray(cast_address(scratch.ctypes.data), tiles.shape[2], np.float32), tiles, column
-    )
+    buffer = carray(cast_address(scratch.ctypes.data), row_count, np.float32)
+    _write_tiles(values, shift, 1 / unit, buffer, tiles, column, copied_count if unit == 1 else 0)
     error_count = 0
     if values.itemsize > 4 or shift != 0:
         for i in range(len(values)):
@@ -119,11 +127,16 @@ def _choose_unit(deviation: float) -> float:
 
 
 @compile_kernel(reorders_sums=True)
-def _summarize_values(values: np.ndarray, shift: float, first_row: int, statistics: np.ndarray) -> None:
-    """Set the sums and the extremes as if every weight were 1, and the hash. A NaN becomes an extreme."""
-    total = square_total = 0.0
-    minimum, maximum = _MAX_INT64, -_MAX_INT64 - 1
-    content_hash, row_key = np.uint64(0), np.uint64(first_row) * np.uint64(ROW_KEY_MULTIPLIER)
+def _summarize_values(
+    values: np.ndarray, shift: float, first_row: int, sums: tuple[Any, ...], statistics: np.ndarray
+) -> None:
+    """Set the sums and the extremes as if every weight were 1, and the hash. A NaN becomes an extreme.
+
+    `sums` are those of the column's earlier values, as `copy_and_summarize` returns them.
+    """
+    total, square_total, lowest, highest, content_hash = sums
+    minimum, maximum = _encode_order(lowest), _encode_order(highest)
+    row_key = np.uint64(first_row) * np.uint64(ROW_KEY_MULTIPLIER)
     for i in range(len(values)):
         deviation = _subtract_shift(values[i], shift)
         total += deviation
@@ -196,11 +209,17 @@ def _summarize_cells(
 
 @compile_kernel()
 def _write_tiles(
-    values: np.ndarray, shift: float, multiplier: float, buffer: np.ndarray, tiles: np.ndarray, column: int
+    values: np.ndarray,
+    shift: float,
+    multiplier: float,
+    buffer: np.ndarray,
+    tiles: np.ndarray,
+    column: int,
+    first_tile: int,
 ) -> None:
     """The stores bypass the cache, which would otherwise read each line from memory before it is overwritten."""
     row_count = tiles.shape[2]
-    for t in range(len(tiles)):
+    for t in range(first_tile, len(tiles)):
         count = min(row_count, len(values) - t * row_count)
         source = np.int64(values.ctypes.data) + 4 * t * row_count
         if values.itemsize > 4 or shift != 0 or multiplier != 1 or count < row_count:
