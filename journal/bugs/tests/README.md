@@ -10,3 +10,4 @@
 - [The schedule's tests after the control state machine](schedule-test-successors.md)
 - [A request during a rewrite was lost, and long cycles of names had no time](request-during-rewrite.md)
 - [The other tests that release 0.5.0 deleted](other-test-successors.md)
+- [Two hangs under load](hangs-under-load.md)

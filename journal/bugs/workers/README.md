@@ -44,3 +44,4 @@
 - [`train` never ended after its files were compacted](train-waits-forever-after-compaction.md)
 - [Unreadable small files blocked their packed splits](unreadable-small-files-block-their-packs.md)
 - [A worker that was restarted with another site or shard was never used](worker-changes-site.md)
+- [A restarted worker waited for the next round before it reloaded](restarted-worker-waits-for-the-next-round.md)
