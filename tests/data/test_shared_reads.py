@@ -256,6 +256,20 @@ def test_models_beyond_memory_wait_for_each_others_anchors_and_read_once(tmp_pat
         np.testing.assert_allclose(np.hstack(future.result()[:2]), np.hstack(expected[:2]), rtol=1e-7)
 
 
+def test_pinned_model_whose_load_is_queued_learns_that_memory_is_full(tmp_path, monkeypatch):
+    """The reserved bytes stand for memory that is in use, and is neither allocated nor evictable."""
+    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.01)
+    sources, pipeline = write_sources(tmp_path, [2000]), create_pipeline(20 * 10**6)
+    pipeline._cache.reserve_bytes(0, 20 * 10**6)
+    pipeline.open_slot("clicks", 0, ["hour"], MODELS["clicks"], lambda: None)
+    pipeline.set_policy(MemoryPolicy.HOLD, slot="germany")
+    monkeypatch.setattr(pipeline_module, "choose_members", lambda first, *_: [first])
+    start_scans(pipeline, sources, {slot: MODELS[slot] for slot in ("clicks", "germany")})
+    wait_until(lambda: pipeline.get_states("germany")[0].needs_memory, timeout_seconds=20)
+    pipeline.set_policy(MemoryPolicy.STREAM, slot="germany")
+    wait_until(lambda: pipeline.get_states("clicks")[0].is_resident)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_independent_scans_under_any_policies_end_with_exact_sums_within_the_limit(
     tmp_path, used_byte_counts, caplog, seed

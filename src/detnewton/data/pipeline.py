@@ -471,6 +471,10 @@ class SplitPipeline:
                     self._trim_backup(split)
                     self._update_finished(split)
 
+    @property
+    def scan_count(self) -> int:
+        return len(self._scans)
+
     def is_streaming(self, scan: Scan) -> bool:
         """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""
         with self._condition:
@@ -894,7 +898,9 @@ class SplitPipeline:
         load.needs_memory = True
         self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
-            if self._is_deadlocked(load.get_owner().allocation) and not load.get_owner().needs_memory:
+            # A pinned retrain may not know that memory is full, because its own loads wait behind this one.
+            owner = load.get_owner()
+            if self._is_deadlocked() and not (self._wait_for_pinned(owner.allocation) or owner.needs_memory):
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                 break
         load.needs_memory, load.progress_time = False, time.monotonic()
@@ -1063,10 +1069,10 @@ class SplitPipeline:
         is_decoding = any(not load.is_stalled for load in loads)
         return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
 
-    def _is_deadlocked(self, own: SlotAllocation) -> bool:
-        """Return whether nothing will free memory, which a stalled read may hold. A load then exceeds the limit."""
+    def _is_deadlocked(self) -> bool:
+        """Return whether no running work will free memory, which a stalled read may hold."""
         stall_time = time.monotonic() - _STALL_TIMEOUT_SECONDS
-        if self._compactor.is_busy or any(item.is_pinned for item in self._allocations.values() if item is not own):
+        if self._compactor.is_busy:
             return False
         return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
             (load.owner and not load.owner.source.is_backup) or load.progress_time > stall_time
