@@ -54,6 +54,23 @@ as before. Beyond that they are only multiplied, since rates that are solved for
 The last case is open. The pilot has no row, so there is no anchor, and chunks without a selected row are evicted and read again.
 Dropping unselected rows under memory pressure would solve it, but tiles are shared between models, and that is not built.
 
+## A deadlock of models beyond memory
+
+An independent check ran six random models at once on CSV and Arrow files, with 12 MB for each worker. Two of three runs stopped for good.
+A load waited for a pinned retrain to summarize its rows. That retrain never learned that memory was full, because its own load waited for
+the first one's parser. A load that nothing else can help now tells every pinned retrain, which also starts the pin's timeout.
+
+The load lacked memory because an id model's batch keeps evicted chunks while it waits for the next one. Each such wait took 1 s and then exceeded the limit.
+
+| Rule for ending a batch | Loads above the limit for each retrain, two runs |
+|---|---|
+| At a quarter of the limit, once its scan streams | 6.9 in the run that finished |
+| The scans share that quarter | 6.1 and 5.8. The chunks were mostly taken before their scan streamed |
+| Also before it would wait beside another scan, when it would be idle anyway. Chosen | 0.65 and 0.38 |
+
+In most of the rest, a parser has 7.5 of the 12 MB, and 4,096 bytes are used but not allocated. Their origin was not found.
+The effect of smaller batches on a model with millions of ids was not measured.
+
 ## The checker's own mistakes
 
 Three reports were documented behaviour, and the checker now accepts exactly these cases.

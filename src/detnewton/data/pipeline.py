@@ -471,9 +471,10 @@ class SplitPipeline:
                     self._trim_backup(split)
                     self._update_finished(split)
 
-    @property
-    def scan_count(self) -> int:
-        return len(self._scans)
+    def must_release_chunks(self, scan: Scan) -> bool:
+        """Return whether `scan` would now wait beside other scans, whose loads may need its finished chunks' memory."""
+        with self._condition:
+            return len(self._scans) > 1 and self._find_chunk(scan) is None
 
     def is_streaming(self, scan: Scan) -> bool:
         """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""

@@ -309,7 +309,8 @@ class SplitHost:
         task, pipeline = decode_value(request.id_task, IdTask), self._pipeline
 
         def needs_memory(byte_count: int) -> bool:
-            return byte_count >= min(pipeline.memory_limit // 4, _STREAMED_ID_BYTES) and pipeline.is_streaming(scan)
+            is_full = byte_count >= min(pipeline.memory_limit // 4, _STREAMED_ID_BYTES) and pipeline.is_streaming(scan)
+            return is_full or pipeline.must_release_chunks(scan)
 
         contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
         self._idle_id_steps = [step]
