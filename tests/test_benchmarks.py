@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 
 from detnewton.cluster.ports import PortReservations
-from tests.support.shards import write_columns
-from tests.support.waiting import wait_until
+from testing.shards import write_columns
+from testing.waiting import wait_until
 
 ROOT = Path(__file__).parent.parent
 ARGUMENTS = {
@@ -70,7 +70,7 @@ ARGUMENTS = {
     "stragglers": "--scenarios undisturbed --workers 2",
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
     "summary_reads": "--rows 100000 --features 3 --workers 2 --threads 1",
-    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --hours 3 --files-per-hour 2 --window 2",
+    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --warmups 0 --hours 3 --files-per-hour 2 --window 2",
     "warm_worker": "--rows 20000 --features 3 --threads 1",
     "wide_area_faults": "--trials 1 --node relay",
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",
@@ -78,7 +78,7 @@ ARGUMENTS = {
 """By module. Text after a colon distinguishes further runs."""
 CHILD_PROGRAMS = {"id_peer_fits": "id_peers", "peer_fits": "peers", "elastic_net_fits": "elastic_net"}
 """With the benchmark that starts each."""
-DEPLOYMENT_PROGRAMS = ["faults", "gradients", "machine", "nodes", "prepare", "report", "retrains", "versions"]
+DEPLOYMENT_PROGRAMS = ["faults", "gradients", "hashes", "machine", "nodes", "prepare", "report", "retrains", "versions"]
 SPARK_PROGRAMS = ["spark_job", "spark_output"]
 
 
@@ -153,6 +153,8 @@ def test_deployment_benchmark_runs(tmp_path):
         options += ["--workers", *(f"east={host}" for host in hosts)]
         run_benchmark("deployment.prepare", plan, *options, "--series=default,rows=20000,files=2,cases=cold")
         run_on_hosts("machine", "generate", "default")
+        with start_benchmark("deployment.hashes", plan, hosts[1], "default", output=subprocess.DEVNULL):
+            run_benchmark("deployment.hashes", plan, hosts[0], "default")
         stack.callback(run_on_hosts, "machine", "kill")
         run_on_hosts("machine", "start")
         run_benchmark("deployment.retrains", plan, hosts[0], "default", "--pause-seconds=0")

@@ -1,11 +1,12 @@
 """The files of a series on one machine, and the manifests that are all that the coordinators see of them."""
 
+import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.deployment.plan import get_shard_name, get_snapshot_name, parse_snapshot_name
-from detnewton.data.names import SUCCESS_MARKER
+from detnewton.readers.names import SUCCESS_MARKER
 
 
 def evict_file(path):
@@ -25,7 +26,7 @@ def evict_other_hours(plan, host, snapshot):
 
 def write_files(plan, host, name, generated_hours):
     """Replace the files that `host` holds, and evict them from the page cache. Return their bytes."""
-    from detnewton.data.synthetic.files import write_shard
+    from detnewton.datasets.synthetic.files import write_shard
 
     def write_file(generated_hour, file):
         output_directory = plan.get_generated_path(host, name, generated_hour, file.shard_index).parent
@@ -58,47 +59,48 @@ def remove_series(plan, host, name):
 
 def count_file_rows(plan, name):
     """Return the rows of each file of one hour by its shard index. They are the same in every hour."""
-    from detnewton.data.synthetic.rows import compute_row_counts
+    from detnewton.datasets.synthetic.rows import compute_row_counts
 
     row_counts = compute_row_counts(plan.build_spec(name))
     return {file.shard_index: row_counts[file.shard_index] for file in plan.list_files(name, 0)}
 
 
-def write_manifests(plan, name, hours):
-    from detnewton.data.manifest import write_manifest
-    from detnewton.formats.settings import DataSettings, ManifestEntry
+def hash_own_files(plan, host, name, generated_hours):
+    """Return (generated hour, shard index, fingerprint, block list) for each first copy on `host`."""
+    from detnewton.datasets.fingerprint import hash_file
+    from detnewton.datasets.snapshots import resolve_uri
 
-    row_counts = count_file_rows(plan, name)
+    def hash_copy(generated_hour, shard_index):
+        path = plan.get_generated_path(host, name, generated_hour, shard_index)
+        store, store_path = resolve_uri(str(path))
+        hashes = hash_file(store.find_file(store_path))
+        evict_file(path)
+        return generated_hour, shard_index, hashes.fingerprint, hashes.block_list
+
+    indices = [file.shard_index for file in plan.list_files(name, 0) if file.hosts[0] == host]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 1) as executor:
+        return list(executor.map(lambda key: hash_copy(*key), itertools.product(generated_hours, indices)))
+
+
+def write_manifests(plan, name, hours, hashes=()):
+    """`hashes` is empty, or has the rows of `hash_own_files` from all machines."""
+    from detnewton.datasets.manifest import BlockManifestEntry, write_manifest
+    from detnewton.formats.settings import DataSettings
+
+    row_counts, hashes_by_file = count_file_rows(plan, name), {tuple(row[:2]): row[2:] for row in hashes}
+
+    def build_entry(hour, index):
+        shard, fields = get_shard_name(index, hour), {}
+        if hashes:
+            fingerprint, block_list = hashes_by_file[plan.series[name].get_generated_hour(hour), index]
+            fields = {"files": {f"{shard}.parquet": fingerprint}}
+            fields |= {"blocks": {fingerprint: block_list}} if block_list else {}
+        return BlockManifestEntry(
+            shard=shard, row_count=row_counts[index], weight_sum=float(row_counts[index]), **fields
+        )
+
     for hour in hours:
-        entries = [
-            ManifestEntry(shard=get_shard_name(index, hour), row_count=row_count, weight_sum=float(row_count))
-            for index, row_count in row_counts.items()
-        ]
         snapshot_directory = plan.get_manifest_root() / get_snapshot_name(name, hour)
         snapshot_directory.mkdir(parents=True, exist_ok=True)
-        write_manifest(str(snapshot_directory), DataSettings(), entries)
+        write_manifest(str(snapshot_directory), DataSettings(), [build_entry(hour, index) for index in row_counts])
         (snapshot_directory / SUCCESS_MARKER).touch()
-
-
-def write_own_manifest(plan, host, name, hour, output_directory):
-    from detnewton.data.manifest import build_manifest, write_manifest
-    from detnewton.formats.settings import DataSettings
-
-    directory = plan.get_directory(host, "snapshots") / get_snapshot_name(name, hour)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    write_manifest(
-        str(output_directory), DataSettings(), build_manifest(str(directory), DataSettings(), hashes_files=True)
-    )
-    for path in directory.glob("*.parquet"):
-        evict_file(path)
-
-
-def merge_manifests(plan, name, hour, input_directory):
-    from detnewton.data.manifest import MANIFEST_FILE_NAME, read_manifest_file, write_manifest
-    from detnewton.formats.settings import DataSettings
-
-    files = (read_manifest_file(str(path.parent)) for path in input_directory.rglob(MANIFEST_FILE_NAME))
-    entries = {entry.shard: entry for file in files for entry in file.decode_entries(None)}
-    write_manifest(
-        str(plan.get_manifest_root() / get_snapshot_name(name, hour)), DataSettings(), list(entries.values())
-    )
