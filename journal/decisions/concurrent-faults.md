@@ -77,7 +77,8 @@ Three reports were documented behaviour, and the checker now accepts exactly the
 
 - A follow-up that a newer snapshot has superseded starts again if that retrain is cancelled.
 - A candidate without the ids of the model in service is worse than it, so its window repeats without the hours that were never accepted.
-- The gate rejects one hour of the small, filtered id model if a window of three is in service. Its optimum is still checked.
+- The gate rejects one hour of the small, filtered id model if a window of three is in service. The checker
+  solves its optimum, and confirms on other hours that it is the worse model.
 
 One run set `NUMBA_CACHE_DIR`, which is part of the kernel cache's key. Its 13 workers then each compiled the id kernels, with 95 runnable
 processes on four cores. It saved no version, and a concurrent cluster of five replicas missed its 60 s of recovery.

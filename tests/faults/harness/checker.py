@@ -11,10 +11,16 @@ import xxhash
 
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.history import SPECULATIVE_ROLE, Kind
-from tests.faults.harness.id_checks import ID_GAP_TOLERANCE, compute_id_gap, is_accepted_point, is_sum_of_parts
+from tests.faults.harness.id_checks import (
+    ID_GAP_TOLERANCE,
+    compute_id_gap,
+    compute_id_loss,
+    is_accepted_point,
+    is_sum_of_parts,
+)
 from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
-from tests.faults.harness.snapshots import get_hour
+from tests.faults.harness.snapshots import DISTINCT_HOUR_COUNT, get_hour
 from tests.faults.harness.training_data import compute_gap, find_window
 
 MINIMUM_COVERAGE = 0.9
@@ -64,6 +70,8 @@ def check_history(cluster, final_models, findings):
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
         if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") in ("candidate", "rejected")):
             _check_optimum(entry["model"], copies[0], window, findings)
+        if (entry["outcome"] or {}).get("state") == "rejected" and ids:
+            _check_rejection(entries, version, archive, cluster.snapshots, findings)
         if entry["record_digest"] is None:
             continue
         try:
@@ -230,6 +238,20 @@ def _lacks_rows_of_served_window(status, history, entries):
     return {"ids", "where"} <= settings.keys() and served["model"]["window"] > settings.get("window", 1)
 
 
+def _check_rejection(entries, version, archive, snapshots, findings):
+    """A rejected id model is worse than the one in service on the contents that neither was trained on."""
+    served = next(filter(_is_published, _list_earlier_entries(entries, version)))
+    models = entries[version][0]["model"], served["model"]
+    used_paths = [snapshots.get_paths(name) for item in models for name in (item["snapshot"], *item["older_snapshots"])]
+    names = (f"hour-{hour}" for hour in range(DISTINCT_HOUR_COUNT))
+    settings = ({"snapshot": name, "where": models[0].get("where")} for name in names)
+    unused = (item for item in settings if snapshots.get_paths(item["snapshot"]) not in used_paths)
+    files = [file for item in unused for file in find_window(snapshots, item).files]
+    loss, served_loss = (compute_id_loss(files, item, archive.read_bytes(item["ids"]["sha256"])) for item in models)
+    findings.counts["rejected models"] += 1
+    findings.require(loss > served_loss, "outcome", f"version {version} was rejected with {loss} against {served_loss}")
+
+
 def _check_outcomes(history, entries, findings):
     """The data is valid, so every retrain is published, and exactly once. Only a partial model has a follow-up."""
     versions = defaultdict(list)
@@ -294,10 +316,9 @@ def _check_sequence(entries, stored, previous_round, history, findings):
     is_restarted = is_same_retrain and (
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
-        or any(
-            stored.record["model"].get(key) != previous_round.record["model"].get(key)
-            for key in ("suspended_sites", "older_snapshots")
-        )
+        or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
+        or _list_skipped_snapshots(entries[version][0], history)
+        != _list_skipped_snapshots(entries[previous["version"]][0], history)
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]

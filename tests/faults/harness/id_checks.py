@@ -72,6 +72,16 @@ def compute_id_gap(files, model, content):
     return compute_objective(dataset, model["l2"], point, model["intercept"]) / optimum - 1
 
 
+def compute_id_loss(files, model, content):
+    """Return the log-loss on the selected rows of `files`. An id that the model lacks adds 0."""
+    paths, coefficients = [file.path for file in files], decode_coefficients(model, content)
+    cells = read_dataset(paths, [field["name"] for field in model["encoding"]["id_fields"]]).features
+    offsets = [sum(coefficients.get((i, _compute_key(int(value))), 0) for i, value in enumerate(row)) for row in cells]
+    weights = np.concatenate([file.weights * file.is_selected for file in files])
+    dataset = replace(read_dataset(paths, model["feature_names"]), weights=weights, offsets=np.array(offsets))
+    return compute_objective(dataset, 0, model["coefficients"], model["intercept"])
+
+
 @lru_cache(maxsize=8)
 def _solve_optimum(files, feature_names, field_names, l2, scale):
     """Each id is an indicator column, scaled so that `l2` is its penalty too."""

@@ -22,7 +22,7 @@ _COUNTRY_SHARES = {2: 0.0, 3: 0.02, SHARD_COUNT - 1: 0.95}
 """By shard index: the share of its rows in de and fr, which is otherwise 0.15."""
 _LARGEST_ROW_COUNT = 12_000
 _FEATURE_COUNT = 8
-_DISTINCT_HOUR_COUNT = 6
+DISTINCT_HOUR_COUNT = 6
 
 
 def get_site(index):
@@ -53,7 +53,7 @@ class Snapshots:
 
     def write_contents(self, region_count=SITE_COUNT, has_ids=False, has_models=False):
         """With one region, all shards are samples of one distribution. Call it before the first snapshot."""
-        for hour in range(_DISTINCT_HOUR_COUNT):
+        for hour in range(DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
                 columns = _build_columns(self._seed, hour, index, index % region_count, self.row_factor)
@@ -79,7 +79,7 @@ class Snapshots:
 
     def get_paths(self, snapshot):
         """Return each shard's file. Snapshots of equal content have equal paths."""
-        hour = get_hour(snapshot) % _DISTINCT_HOUR_COUNT
+        hour = get_hour(snapshot) % DISTINCT_HOUR_COUNT
         return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
 
 
