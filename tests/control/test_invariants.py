@@ -77,7 +77,8 @@ DEFECTS = {
         attempts.commit_round, " and other.target == retrain.target", "", "concurrent models", "isolation",
     ),
     "a target runs two attempts": (
-        planning._plan_running_attempts, " if retrain.target not in busy_targets", "", "concurrent models", "progress",
+        planning._plan_running_attempts, " if running_by_target.get(retrain.target, replaced) is replaced", "",
+        "concurrent models", "progress",
     ),
 }  # fmt: skip
 

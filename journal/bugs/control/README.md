@@ -100,3 +100,4 @@
 - [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
+- [A deposed leader refused a valid write with 409](deposed-leader-refuses-a-write.md)

@@ -29,7 +29,7 @@ async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
         # A forwarded request that lay in a paused leader's socket is refused by any later term.
         if replica.leader.term is None or str(replica.leader.term.epoch) != epoch:
             raise ApiError(ErrorCode.UNAVAILABLE, f"replica {replica.identity.name} does not lead epoch {epoch[:20]}")
-        return await handler(call, replica.leader.term)
+        return await _run_handler(call, handler, replica.leader.term)
     deadline = loop.time() + LEADER_WAIT_SECONDS
     while True:
         if call.query.revision is None:
@@ -50,6 +50,16 @@ async def _refuse_if_abandoned(call: Call) -> None:
         raise ApiError(ErrorCode.UNAVAILABLE, "the client has closed the connection")
 
 
+async def _run_handler(call: Call, handler: WriteHandler, term: LeaderTerm) -> web.Response:
+    """A refusal that follows from the term's state is valid only if no later term has changed that state."""
+    try:
+        return await handler(call, term)
+    except ApiError as error:
+        if error.code in (ErrorCode.CONFLICT, ErrorCode.NOT_FOUND):
+            await term.confirm_leadership()
+        raise
+
+
 class _LeaderUnavailableError(Exception):
     pass
 
@@ -57,7 +67,7 @@ class _LeaderUnavailableError(Exception):
 async def _try_write(call: Call, handler: WriteHandler) -> web.Response:
     replica = call.replica
     if replica.leader.term is not None:
-        return await handler(call, replica.leader.term)
+        return await _run_handler(call, handler, replica.leader.term)
     leader = replica.consensus.election.leader
     if leader is None or leader.name not in replica.consensus.peer_urls:
         raise _LeaderUnavailableError(replica.get_health().reason or "an election is in progress")

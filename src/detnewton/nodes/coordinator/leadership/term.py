@@ -149,6 +149,11 @@ class LeaderTerm:
             if (state := apply_plan(self.state, observations, self.config, time.time())) is not self.state:
                 await self._save_state(state)
 
+    async def confirm_leadership(self) -> None:
+        """Raise one of `UNAVAILABLE_ERRORS` unless the term is current."""
+        async with self.lock_writes():
+            await self._save_state(self.state)
+
     async def save_command(self, command: commands.Command) -> None:
         """If `command` changes nothing, this still confirms that the term is current."""
         await self._save_state(self._compute_state(command))
