@@ -13,3 +13,16 @@ So each retrain keeps its own state machine in a *slot*, the schedulers prefer t
 
 Gaps were checked in the first run, and for three models of the second: at most 2.5e-9. A randomized test found that two slots could
 adopt one split and count its rows twice; `get_split` now claims it. A fused pass over each tile is not built.
+
+## From the page cache
+
+Eight models took 3.9 to 5.1 times one model's time on an idle machine, and the first of them 1.7 to 2.8 times its time alone (`edaf408`, three runs).
+A worker's profile had 20% in Hessians, 18% in each view's column moments, 17% in gradients, 10% in decoding and 9% in the views' labels and filters.
+
+| Change | Result |
+|---|---|
+| The moments compare float32 cells with the extremes so far, and recompute those only if one is outside | 1.16 to 0.82 ns a cell |
+| Sharing the moments of views with equal weights | Not built: the sum over a label's clicks still touches most cache lines |
+| Publishing the first model's chunk before the other views are built | Not built. It would remove the 9% from that model's path, which is as long as the decoding |
+
+Beyond memory, eight models divide the memory for summaries. With 19,000 rows in memory for each feature and model, they took 4.4 reads warm, and one model 1.03.

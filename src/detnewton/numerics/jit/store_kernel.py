@@ -5,13 +5,14 @@ from typing import Any
 import numpy as np
 from numba import carray
 
-from detnewton.numerics.jit.intrinsics import cast_address, copy_line_uncached, fence_stores
+from detnewton.numerics.jit.intrinsics import cast_address, copy_line_uncached, fence_stores, prefetch_line
 from detnewton.numerics.jit.kernels import compile_kernel
 from detnewton.numerics.jit.store_intrinsics import copy_and_summarize
 from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Statistic
 
 _MAX_INT64 = 2**63 - 1
 _FLOAT32_MAX_INTEGER = 2.0**24
+_PREFETCH_COLUMN_COUNT = 4
 
 
 @compile_kernel()
@@ -182,27 +183,49 @@ def summarize_columns(
     for t in range(len(tiles)):
         start = t * tiles.shape[2]
         for j in range(len(positions)):
+            cells, column = tiles[t, positions[j]], statistics[j]
+            following = tiles[t, positions[min(j + _PREFETCH_COLUMN_COUNT, len(positions) - 1)]]
+            for offset in range(0, 4 * len(cells), CACHE_LINE_BYTES):
+                prefetch_line(np.int64(following.ctypes.data) + offset)
             errors = error_tiles[t, error_positions[j]] if error_positions[j] >= 0 else no_errors
-            _summarize_cells(tiles[t, positions[j]], errors, weights[start:], click_weights[start:], statistics[j])
+            _sum_cells(cells, errors, weights[start:], click_weights[start:], column)
+            if error_positions[j] >= 0 or _exceeds_extremes(cells, column):
+                _update_extremes(cells, errors, weights[start:], column)
 
 
 @compile_kernel(reorders_sums=True)
-def _summarize_cells(
+def _sum_cells(
     cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, click_weights: np.ndarray, statistics: np.ndarray
 ) -> None:
     total = square_total = click_total = 0.0
-    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
-    minimum, maximum = highest, lowest
     for i in range(len(cells)):
         value = _subtract_shift(np.float64(cells[i]), -np.float64(errors[i]))
         total += weights[i] * value
         square_total += weights[i] * value * value
         click_total += click_weights[i] * value
-        minimum = min(minimum, _encode_order(value) if weights[i] > 0 else highest)
-        maximum = max(maximum, _encode_order(value) if weights[i] > 0 else lowest)
     statistics[Statistic.TOTAL.value] += total
     statistics[Statistic.SQUARE_TOTAL.value] += square_total
     statistics[Statistic.CLICK_TOTAL.value] += click_total
+
+
+@compile_kernel()
+def _exceeds_extremes(cells: np.ndarray, statistics: np.ndarray) -> bool:
+    """It is several times faster than `_update_extremes`, and rarely true after the first tiles."""
+    minimum, maximum = np.float32(statistics[Statistic.MINIMUM.value]), np.float32(statistics[Statistic.MAXIMUM.value])
+    is_exceeded = False
+    for i in range(len(cells)):
+        is_exceeded |= (cells[i] < minimum) | (cells[i] > maximum)
+    return is_exceeded
+
+
+@compile_kernel()
+def _update_extremes(cells: np.ndarray, errors: np.ndarray, weights: np.ndarray, statistics: np.ndarray) -> None:
+    highest, lowest = _encode_order(np.inf), _encode_order(-np.inf)
+    minimum, maximum = highest, lowest
+    for i in range(len(cells)):
+        key = _encode_order(np.float64(cells[i]) + np.float64(errors[i]))
+        minimum = min(minimum, key if weights[i] > 0 else highest)
+        maximum = max(maximum, key if weights[i] > 0 else lowest)
     statistics[Statistic.MINIMUM.value] = min(statistics[Statistic.MINIMUM.value], _decode_order(minimum))
     statistics[Statistic.MAXIMUM.value] = max(statistics[Statistic.MAXIMUM.value], _decode_order(maximum))
 
