@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 
 from detnewton.cluster.ports import PortReservations
-from tests.support.shards import write_columns
-from tests.support.waiting import wait_until
+from testing.shards import write_columns
+from testing.waiting import wait_until
 
 ROOT = Path(__file__).parent.parent
 ARGUMENTS = {
@@ -70,7 +70,7 @@ ARGUMENTS = {
     "stragglers": "--scenarios undisturbed --workers 2",
     "streamed_rounds": "--workers 2 --rows 5000 --features 3 --warm-hours 1",
     "summary_reads": "--rows 100000 --features 3 --workers 2 --threads 1",
-    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --hours 3 --files-per-hour 2 --window 2",
+    "tables": "--rows 4000 --features 3 --shards 2 --repeats 1 --warmups 0 --hours 3 --files-per-hour 2 --window 2",
     "warm_worker": "--rows 20000 --features 3 --threads 1",
     "wide_area_faults": "--trials 1 --node relay",
     "worker_roofline": "--files 2 --rows 30000 --features 8 --repeats 1 --layouts plain",

@@ -10,11 +10,17 @@ import msgspec
 import xxhash
 
 from tests.faults.harness.archive import Archive
-from tests.faults.harness.history import BACKUP_ROLE, Kind
-from tests.faults.harness.id_checks import ID_GAP_TOLERANCE, compute_id_gap, is_accepted_point, is_sum_of_parts
+from tests.faults.harness.history import SPECULATIVE_ROLE, Kind
+from tests.faults.harness.id_checks import (
+    ID_GAP_TOLERANCE,
+    compute_id_gap,
+    compute_id_loss,
+    is_accepted_point,
+    is_sum_of_parts,
+)
 from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
-from tests.faults.harness.snapshots import get_hour
+from tests.faults.harness.snapshots import DISTINCT_HOUR_COUNT, get_hour
 from tests.faults.harness.training_data import compute_gap, find_window
 
 MINIMUM_COVERAGE = 0.9
@@ -49,7 +55,7 @@ def check_history(cluster, final_models, findings):
     _check_read_order(history, entries, findings)
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
-    findings.counts["splits with backups"] += history.count_splits(BACKUP_ROLE)
+    findings.counts["splits with speculative tasks"] += history.count_splits(SPECULATIVE_ROLE)
     _check_channels(entries, findings)
     previous, previous_by_target, attempts = None, {}, {}
     for version, (entry, *_) in entries.items():
@@ -58,12 +64,14 @@ def check_history(cluster, final_models, findings):
             is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-        window = find_window(cluster.snapshots, settings, sites)
+        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry, history))
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
-        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") == "candidate"):
+        if copies and (_is_published(entry) or (entry["outcome"] or {}).get("state") in ("candidate", "rejected")):
             _check_optimum(entry["model"], copies[0], window, findings)
+        if (entry["outcome"] or {}).get("state") == "rejected" and ids:
+            _check_rejection(entries, version, archive, cluster.snapshots, findings)
         if entry["record_digest"] is None:
             continue
         try:
@@ -103,6 +111,13 @@ def _is_interleaved(entries, stored):
     summary = stored.record["summary"]
     target, preceding = _get_target(entries[summary["version"]][0]), entries.get(summary["version"] - 1)
     return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
+
+
+def _list_skipped_snapshots(entry, history):
+    """Only a candidate without the ids of the model in service is worse than it, and so repeats without older hours."""
+    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {}) if entry["is_candidate"] else {}
+    names = {name for name, cause in causes.items() if "the settings omit its column 'ad'" in cause}
+    return names.difference(entry["model"]["older_snapshots"])
 
 
 def _check_settings(model, settings, findings):
@@ -199,8 +214,9 @@ def _is_follow_up_start(entries, version):
 
 
 def _may_repeat_follow_up(entries, version, history):
-    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled."""
-    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, history.cancelled_ids))
+    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled before."""
+    earlier_ids = (key for key, known_version in history.cancellations.items() if known_version < version)
+    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, earlier_ids))
     served = next(filter(_is_published, _list_earlier_entries(entries, version)), None)
     return (
         bool(served)
@@ -213,6 +229,29 @@ def _may_repeat_follow_up(entries, version, history):
     )
 
 
+def _lacks_rows_of_served_window(status, history, entries):
+    """Return whether the gate has rejected one hour of a filtered id model in favour of a window of three."""
+    if status["state"] != "rejected" or "times the clicks" not in status["reason"]:
+        return False
+    settings = history.requested_settings[status["model"], False, status["snapshot"]]
+    served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])))
+    return {"ids", "where"} <= settings.keys() and served["model"]["window"] > settings.get("window", 1)
+
+
+def _check_rejection(entries, version, archive, snapshots, findings):
+    """A rejected id model is worse than the one in service on the contents that neither was trained on."""
+    served = next(filter(_is_published, _list_earlier_entries(entries, version)))
+    models = entries[version][0]["model"], served["model"]
+    used_paths = [snapshots.get_paths(name) for item in models for name in (item["snapshot"], *item["older_snapshots"])]
+    names = (f"hour-{hour}" for hour in range(DISTINCT_HOUR_COUNT))
+    settings = ({"snapshot": name, "where": models[0].get("where")} for name in names)
+    unused = (item for item in settings if snapshots.get_paths(item["snapshot"]) not in used_paths)
+    files = [file for item in unused for file in find_window(snapshots, item).files]
+    loss, served_loss = (compute_id_loss(files, item, archive.read_bytes(item["ids"]["sha256"])) for item in models)
+    findings.counts["rejected models"] += 1
+    findings.require(loss > served_loss, "outcome", f"version {version} was rejected with {loss} against {served_loss}")
+
+
 def _check_outcomes(history, entries, findings):
     """The data is valid, so every retrain is published, and exactly once. Only a partial model has a follow-up."""
     versions = defaultdict(list)
@@ -222,11 +261,12 @@ def _check_outcomes(history, entries, findings):
     for retrain_id, status in history.retrains.items():
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
-        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancelled_ids:
+        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancellations:
             findings.counts["cancelled retrains"] += 1
             findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
             continue
         expected_state = "published" if status["publish"] else "candidate"
+        expected_state = "rejected" if _lacks_rows_of_served_window(status, history, entries) else expected_state
         findings.require(status["state"] == expected_state, "outcome", f"{description}: {status['reason']}")
         is_unique = status["version"] in versions[retrain_id] and all(
             _is_partial_publication(entries[version][0]) for version in versions[retrain_id][:-1]
@@ -269,7 +309,7 @@ def _check_sequence(entries, stored, previous_round, history, findings):
     """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
-    sites. Nothing else does here, but a follow-up starts again if the retrain that has superseded it is cancelled.
+    sites or the skipped snapshots. A follow-up also starts again if the retrain that has superseded it is cancelled.
     """
     summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
@@ -277,6 +317,8 @@ def _check_sequence(entries, stored, previous_round, history, findings):
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
         or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
+        or _list_skipped_snapshots(entries[version][0], history)
+        != _list_skipped_snapshots(entries[previous["version"]][0], history)
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
@@ -324,9 +366,9 @@ def _check_admission(stored, history, findings):
         is_unchanged = all(sorted(item["parts"][0][0]) == indices for item in sent)
         findings.require(is_unchanged, "P1", f"{label} counts a part of {worker} for other splits than it covers")
         for item in sent[:1]:
-            is_backup = item["parts"][0][1]
-            findings.counts["backups"] += is_backup
-            tasks = (task for task in item["tasks"] if (task.role == BACKUP_ROLE) == is_backup)
+            is_speculative = item["parts"][0][1]
+            findings.counts["speculative tasks"] += is_speculative
+            tasks = (task for task in item["tasks"] if (task.role == SPECULATIVE_ROLE) == is_speculative)
             is_allocated = {task.split_index for task in tasks if _matches_table(task, stored)} >= set(indices)
             findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
 

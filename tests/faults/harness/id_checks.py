@@ -7,9 +7,9 @@ from functools import lru_cache
 
 import numpy as np
 
+from testing.reference import Dataset, compute_objective, read_dataset, solve_reference
 from tests.faults.harness.decoding import decode_plain
 from tests.faults.harness.id_recomputation import decode_sparse, decode_vocabulary
-from tests.support.reference import Dataset, compute_objective, read_dataset, solve_reference
 
 ID_GAP_TOLERANCE = 1e-6
 _SUM_TOLERANCE = 3 * 2.0**-24
@@ -70,6 +70,16 @@ def compute_id_gap(files, model, content):
         return np.inf
     point = [*model["coefficients"], *(coefficients[item] / scale for item in ids)]
     return compute_objective(dataset, model["l2"], point, model["intercept"]) / optimum - 1
+
+
+def compute_id_loss(files, model, content):
+    """Return the log-loss on the selected rows of `files`. An id that the model lacks adds 0."""
+    paths, coefficients = [file.path for file in files], decode_coefficients(model, content)
+    cells = read_dataset(paths, [field["name"] for field in model["encoding"]["id_fields"]]).features
+    offsets = [sum(coefficients.get((i, _compute_key(int(value))), 0) for i, value in enumerate(row)) for row in cells]
+    weights = np.concatenate([file.weights * file.is_selected for file in files])
+    dataset = replace(read_dataset(paths, model["feature_names"]), weights=weights, offsets=np.array(offsets))
+    return compute_objective(dataset, 0, model["coefficients"], model["intercept"])
 
 
 @lru_cache(maxsize=8)
