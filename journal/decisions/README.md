@@ -155,7 +155,6 @@
 
 - [Priority, pauses and deletion with 100 models](many-model-commands.md)
 - [Concurrent retrains and row filters under faults](concurrent-faults.md)
-- [Release 0.5.0 on separate machines](full-size-0.5.md)
 
 ## Superseded
 

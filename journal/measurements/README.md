@@ -3,6 +3,7 @@
 - [The new scheduler under faults, with real processes](scheduler-fault-runs.md)
 - [The queue and backups on 24 and 200 machines](scheduler-on-real-machines.md)
 - [The queue and backups on 800 machines](eight-hundred-machines.md)
+- [Release 0.5.0 on 864 workers, and under power losses](full-size-0.5.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)
 - [The baseline commit](baseline.md)
