@@ -55,12 +55,13 @@ Seconds from the POST, for the median worker. The last column has the old commit
 | Duration of round 1 | 6.8 to 7.9 | 9.2 to 11.2 | 5.4 to 6.0 |
 | Duration of rounds 2 and 3 | 2.4 to 3.2, and 1.3 to 1.6 | | 2.0 to 2.5, and 1.0 to 1.3 |
 
-- **The plan takes 4 s, against 1.2 s on 800 machines before.** Workers preload only 6 files or so, and then idle. The leader held the GIL
+- **The plan takes 4 s, against 1.2 s on 800 machines before.** Workers preload only 30% of their share meanwhile. The leader held the GIL
   for 9.3 s around the last hour. Of that, verdicts on copies took 1.2 s, parts 0.9 s, the plan and allocations 1.3 s, and the manifest of
-  17 MB 0.4 s. No function dominates, and each file's verdict is a Python object. Verdicts as arrays, or a plan in each relay, would be the next step.
-- **A failover costs about 10 s, against 4 s before.** The successor is elected within 1 s of the freeze's report, and then repeats that
-  planning. In three hours it also repeated the gradient round, because "the files have changed": the killed workers had returned with 1 to 10
-  files that round 1 lacked. The slower plan is what moved the failover past their return.
+  17 MB 0.4 s. No function dominates, and each file's verdict is a Python object. Verdicts as arrays, or a plan in each relay, would be the next step;
+  preloading more would hide part of it. None of these was tried.
+- **A failover costs 8 to 12 s, against 4 s before.** The successor is elected after 1.6 s, and then repeats that
+  planning and the round. In three hours it also repeated the gradient round, because "the files have changed": the killed workers had returned with 1 to 10
+  files that round 1 lacked.
 - **The slowest worker takes twice the median's time in every round,** as before.
 
 ### The check overloaded the replicas
@@ -68,6 +69,9 @@ Seconds from the POST, for the median worker. The last column has the old commit
 All 864 `gradients` programs listed the versions and read 12 models at once. Each listing read every entry, of up to 80 KB, by itself. Most
 programs gave up after 90 s, and the leader was evicted from etcd for not answering. It rejoined 9 s later, and nothing was lost.
 The check was repeated with the models that the client had read after each retrain.
+
+Concurrent requests for one page of versions now share its reads. On three cores of one machine, 864 simultaneous listings of 72 versions took
+36.9 and 47.6 s before, and 1.8 and 2.1 s afterwards. That was not repeated on separate machines, and requests for different pages share nothing.
 
 ## Eight workers
 

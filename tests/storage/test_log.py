@@ -10,6 +10,7 @@ from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.follower import Follower
 from detnewton.storage.log.head import HEAD_KEY
 from detnewton.storage.log.version_log import ResumeState
+from detnewton.storage.replication.archive import Archive
 from testing.waiting import wait_until_async
 from tests.storage.replicas import FENCE, build_commit
 
@@ -30,6 +31,22 @@ async def test_every_replica_serves_the_same_bytes_right_after_a_commit(start_re
     assert [entry.version for entry in await log.read_page(None, 2)] == [3, 2]
     assert [entry.version for entry in await log.read_page(3, 100)] == [2, 1]
     assert [await log.read_version(version) for version in (-1, 0, 4, 10**30)] == [None] * 4
+
+
+async def test_concurrent_readers_of_a_page_share_its_disk_reads(start_replicas, monkeypatch):
+    (replica,) = await start_replicas(1)
+    for _ in range(3):
+        await replica.append_commit()
+    read_versions, read_entry = [], Archive.read_entry
+
+    async def record_read(archive, version):
+        read_versions.append(version)
+        return await read_entry(archive, version)
+
+    monkeypatch.setattr(Archive, "read_entry", record_read)
+    pages = await asyncio.gather(*(replica.log.read_page(None, 3) for _ in range(100)))
+    assert {tuple(entry.version for entry in page) for page in pages} == {(3, 2, 1)}
+    assert 1 <= read_versions.count(2) < 10
 
 
 async def test_extra_writes_are_atomic_with_the_version(start_replicas):

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
+from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
@@ -60,6 +61,7 @@ class VersionLog:
         self._follower = follower
         self._appender = appender
         self._waiters = ChannelWaiters(follower)
+        self._page_reads = ReadCoalescer(self._read_entries, retry_interval=None)
         self.coefficients = CoefficientFiles(archive, follower, appender)
 
     @property
@@ -131,8 +133,12 @@ class VersionLog:
         await self._follower.confirm_head()
         newest = self._follower.head.version if before is None else min(self._follower.head.version, before - 1)
         oldest = max(newest - min(limit, MAX_PAGE_LENGTH) + 1, 1)
+        return list(await self._page_reads.read_shared(range(oldest, newest + 1)))
+
+    async def _read_entries(self, versions: range) -> list[Entry]:
+        """Return the entries of confirmed `versions`, newest first."""
         page: list[Entry] = []
-        for version in range(oldest, newest + 1):
+        for version in versions:
             if page:
                 page.append((await self._archive.read_entry(version)).merge_parent(page[-1]).entry)
             else:
