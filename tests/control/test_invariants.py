@@ -77,7 +77,7 @@ DEFECTS = {
         attempts.commit_round, " and other.target == retrain.target", "", "concurrent models", "isolation",
     ),
     "a target runs two attempts": (
-        planning._plan_running_attempts, " if retrain.target not in busy_targets", "", "concurrent models", "progress",
+        planning._plan_running_attempts, "replaced) is replaced", "replaced) or True", "concurrent models", "progress",
     ),
 }  # fmt: skip
 

@@ -1,6 +1,5 @@
 """Speculative tasks and repeated parts in a pool. Every trial is also checked against all promises."""
 
-import asyncio
 import contextlib
 
 import pytest
@@ -88,7 +87,8 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
             retrain_id = await stack.enter_async_context(scenarios.keep_first_round_open(trial))
             await scenarios.wait_for_first_part(trial, worker, retrain_id)
             async with faults.kill_node(cluster, worker):
-                await asyncio.sleep(0.2)  # The proxy closes the connection, so only a replay delivers the part.
+                links = [part["link"] for part in trial.history.list_submissions(worker, retrain_id)]
+                await wait_until(lambda: not any(link.is_open for link in links), "only a replay can deliver the part")
                 await first_process.aclose()
                 await stack.enter_async_context(faults.disturb_submissions(cluster, MessageFault.REPLAY, 1.0))
                 rejection_count = counts["stale_allocation"]

@@ -38,6 +38,8 @@ class WorkerLinks:
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
         self._held = defaultdict(list)
+        self._assignments = {}
+        """The last message that has started or ended one, by (node name, slot)."""
         self._hold_predicates = []
         self._withheld = []
         """(node name, message, function that delivers it), in the order of sending."""
@@ -54,6 +56,14 @@ class WorkerLinks:
         finally:
             self._hold_predicates.remove(predicate)
             self.release_messages(lambda *item: not self.is_withheld(*item))
+
+    def record_assignment(self, node_name, message):
+        """Return whether `message` changes the node's assignment. A standby connection repeats the current one."""
+        if not message["type"].startswith("Assignment"):
+            return False
+        key = node_name, message.get("slot")
+        previous, self._assignments[key] = self._assignments.get(key), message
+        return message != previous
 
     def is_withheld(self, node_name, message):
         return any(predicate(node_name, message) for predicate in self._hold_predicates)
@@ -115,7 +125,7 @@ class _Link:
         self._write_upstream = write_upstream
         self._write_downstream = write_downstream
         self._upstream, self._downstream = _FrameParser(), _FrameParser()
-        self._is_open = True
+        self.is_open = True
         self._assignments = defaultdict(dict)
         """By slot."""
         self._forwarded_byte_count = 0
@@ -128,12 +138,12 @@ class _Link:
         return str, (f"{self.source}/{id(self):x}",)
 
     def close(self):
-        self._is_open = False
+        self.is_open = False
 
     def send_upstream(self, *messages):
         self._forwarded_byte_count += sum(map(len, messages))
         with contextlib.suppress(RuntimeError):
-            if self._is_open:
+            if self.is_open:
                 self._write_upstream(b"".join(map(_encode_frame, messages)))
 
     def forward_upstream(self, data):
@@ -169,7 +179,7 @@ class _Link:
             byte_count = int.from_bytes(raw_bytes[2:]) + self._upstream.message_byte_count - self._forwarded_byte_count
             raw_bytes = raw_bytes[:2] + max(byte_count, 0).to_bytes(8)
         messages = list(map(decode_plain, encoded_messages))
-        if any(message["type"].startswith("Assignment") for message in messages):
+        if [message for message in messages if self._links.record_assignment(self.source, message)]:
             # The leader's messages stay in order across assignments, as they do on any connection.
             self._links.release_messages(lambda node, message: node == self.source and "contributions" not in message)
         if not any(self._links.is_withheld(self.source, message) for message in messages):
@@ -181,7 +191,7 @@ class _Link:
 
     def _send_downstream(self, messages, frame):
         with contextlib.suppress(RuntimeError):
-            if self._is_open:
+            if self.is_open:
                 for message in messages:
                     if message["type"] == "Assignment":
                         self._assignments[message["slot"]] = message
