@@ -35,6 +35,7 @@ Large records are still uploaded under the write lock, so an id model's upload d
 [The first fault runs](../measurements/fault-findings.md) made a round with absent splits keep its point once it is solved. A round on summaries cannot
 verify its point either. After a read, its anchor is often within 1e-8, and the next round's gap was as low as 1.4e-16, with a replay error of
 6.6e-11. The error grows with the inverse root of the gap. No run exceeded 1e-9, and the round with 7.5e-10 was not kept, so its cause is inferred.
+After the change, the largest error of the same four clusters was 3.7e-12.
 The same rule now covers summaries. In 148 in-memory retrains it changed neither the rounds nor the reads.
 
 ## Samples of a selective filter
@@ -82,3 +83,10 @@ Three reports were documented behaviour, and the checker now accepts exactly the
 
 One run set `NUMBA_CACHE_DIR`, which is part of the kernel cache's key. Its 13 workers then each compiled the id kernels, with 95 runnable
 processes on four cores. It saved no version, and a concurrent cluster of five replicas missed its 60 s of recovery.
+
+## An open failure
+
+`test_paused_worker_returns_with_a_stale_allocation` failed once at a load of about 100, and in one of four runs with a longer pause. The resumed
+worker's proxy delivers the requests of rounds 2 to 5, but the worker answers none, and changes to a standby connection every 2 s. The other
+workers finish the retrain correctly. A wrong guess was that the standby's `Assignment` makes the proxy release the withheld allocation:
+the failure also occurred without that release. It is not known whether the proxy or the worker is at fault.
