@@ -115,7 +115,7 @@ class _Link:
         self._write_upstream = write_upstream
         self._write_downstream = write_downstream
         self._upstream, self._downstream = _FrameParser(), _FrameParser()
-        self._is_open = True
+        self.is_open = True
         self._assignments = defaultdict(dict)
         """By slot."""
         self._forwarded_byte_count = 0
@@ -128,12 +128,12 @@ class _Link:
         return str, (f"{self.source}/{id(self):x}",)
 
     def close(self):
-        self._is_open = False
+        self.is_open = False
 
     def send_upstream(self, *messages):
         self._forwarded_byte_count += sum(map(len, messages))
         with contextlib.suppress(RuntimeError):
-            if self._is_open:
+            if self.is_open:
                 self._write_upstream(b"".join(map(_encode_frame, messages)))
 
     def forward_upstream(self, data):
@@ -181,7 +181,7 @@ class _Link:
 
     def _send_downstream(self, messages, frame):
         with contextlib.suppress(RuntimeError):
-            if self._is_open:
+            if self.is_open:
                 for message in messages:
                     if message["type"] == "Assignment":
                         self._assignments[message["slot"]] = message
