@@ -84,9 +84,9 @@ Three reports were documented behaviour, and the checker now accepts exactly the
 One run set `NUMBA_CACHE_DIR`, which is part of the kernel cache's key. Its 13 workers then each compiled the id kernels, with 95 runnable
 processes on four cores. It saved no version, and a concurrent cluster of five replicas missed its 60 s of recovery.
 
-## An open failure
+## A test that lost its precondition
 
-`test_paused_worker_returns_with_a_stale_allocation` failed once at a load of about 100, and in one of four runs with a longer pause. The resumed
-worker's proxy delivers the requests of rounds 2 to 5, but the worker answers none, and changes to a standby connection every 2 s. The other
-workers finish the retrain correctly. A wrong guess was that the standby's `Assignment` makes the proxy release the withheld allocation:
-the failure also occurred without that release. It is not known whether the proxy or the worker is at fault.
+`test_paused_worker_returns_with_a_stale_allocation` failed once at a load of about 100. The resumed worker answered no request, and changed to a
+standby connection every 2 s. That is the right reaction to a path that withholds allocations. But the standby's repeated `Assignment` made the proxy
+release them, so the worker no longer had a stale one: the saved traffic shows allocations 2 to 9 as delivered. The proxy now releases them only for another assignment.
+With a longer pause than the test's, one of four runs also failed without that release. Its cause is not known; a worker that reconnects has no allocation to be stale.

@@ -38,6 +38,8 @@ class WorkerLinks:
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
         self._held = defaultdict(list)
+        self._assignments = {}
+        """The last message that has started or ended one, by (node name, slot)."""
         self._hold_predicates = []
         self._withheld = []
         """(node name, message, function that delivers it), in the order of sending."""
@@ -54,6 +56,14 @@ class WorkerLinks:
         finally:
             self._hold_predicates.remove(predicate)
             self.release_messages(lambda *item: not self.is_withheld(*item))
+
+    def record_assignment(self, node_name, message):
+        """Return whether `message` changes the node's assignment. A standby connection repeats the current one."""
+        if not message["type"].startswith("Assignment"):
+            return False
+        key = node_name, message.get("slot")
+        previous, self._assignments[key] = self._assignments.get(key), message
+        return message != previous
 
     def is_withheld(self, node_name, message):
         return any(predicate(node_name, message) for predicate in self._hold_predicates)
@@ -169,7 +179,7 @@ class _Link:
             byte_count = int.from_bytes(raw_bytes[2:]) + self._upstream.message_byte_count - self._forwarded_byte_count
             raw_bytes = raw_bytes[:2] + max(byte_count, 0).to_bytes(8)
         messages = list(map(decode_plain, encoded_messages))
-        if any(message["type"].startswith("Assignment") for message in messages):
+        if [message for message in messages if self._links.record_assignment(self.source, message)]:
             # The leader's messages stay in order across assignments, as they do on any connection.
             self._links.release_messages(lambda node, message: node == self.source and "contributions" not in message)
         if not any(self._links.is_withheld(self.source, message) for message in messages):
