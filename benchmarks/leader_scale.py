@@ -19,6 +19,9 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import hashlib
+import itertools
+import math
 import multiprocessing
 import os
 import sys
@@ -45,7 +48,7 @@ from detnewton.cluster.nodes import RelayNode
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.state import open_state_directory
 from detnewton.cluster.topology import Topology, build_config
-from detnewton.datasets.manifest import write_manifest
+from detnewton.datasets.manifest import BlockManifestEntry, write_manifest
 from detnewton.datasets.synthetic.rows import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.nodes.coordinator.process import open_replica
@@ -162,6 +165,19 @@ class LeaderProbe:
         self.commits.append((commit.summary, byte_count))
 
 
+def add_hashes(entry, byte_count):
+    """Return the entry of a file with three row groups. No light worker compares the hashes."""
+    digest, page_count = hashlib.sha256(entry.shard.encode()).hexdigest()[:16], math.ceil(byte_count / 16384)
+    fingerprint, bounds = f"paged:{byte_count}:{digest}", [page_count * index // 3 for index in range(4)]
+    regions = [
+        f"{entry.row_count // 3}:{start}:{stop}:{digest * math.ceil((stop - start) / 256)}"
+        for start, stop in itertools.pairwise(bounds)
+    ]
+    blocks = {fingerprint: " ".join([*regions, f"0:{page_count - 1}:{page_count}:{digest}"])}
+    sizes = {"shard": entry.shard, "row_count": entry.row_count, "weight_sum": entry.weight_sum}
+    return BlockManifestEntry(**sizes, files={f"{entry.shard}.parquet": fingerprint}, blocks=blocks)
+
+
 def write_snapshot(directory, workload):
     directory.mkdir(parents=True)
     entries, row_counts = map(workload.build_entry, range(workload.file_count)), defaultdict(int)
@@ -178,6 +194,8 @@ def write_snapshot(directory, workload):
             os.link(source, directory / entry.path)
     if row_counts:
         manifest = [ManifestEntry(shard=name, row_count=count, weight_sum=count) for name, count in row_counts.items()]
+        if workload.has_hashes:
+            manifest = [add_hashes(entry, workload.file_byte_count) for entry in manifest]
         write_manifest(str(directory), DataSettings(), manifest)
     (directory / "_SUCCESS").touch()
 
@@ -263,6 +281,7 @@ def run_benchmark(stack, arguments):
         window=arguments.window,
         load_seconds=arguments.load_seconds,
         round_seconds=arguments.round_seconds,
+        has_hashes=arguments.hashes,
     )
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     data_directory = arguments.data_directory or directory / "data"
@@ -307,6 +326,7 @@ if __name__ == "__main__":
     parser.add_argument("--relays", action=argparse.BooleanOptionalAction, default=True, help="one for each site")
     parser.add_argument("--files", type=int, default=20_000, help="of each snapshot")
     parser.add_argument("--file-megabytes", type=int, default=131)
+    parser.add_argument("--hashes", action="store_true", help="put them in the manifest; only for file-shards")
     parser.add_argument("--window", type=int, default=1)
     parser.add_argument("--load-seconds", type=float, default=4.0, help="of the newest snapshot")
     parser.add_argument("--round-seconds", type=float, default=1.0)

@@ -55,6 +55,7 @@ class Workload:
     load_seconds: float
     """For an even share of one snapshot."""
     round_seconds: float
+    has_hashes: bool = False
 
     def build_entry(self, index):
         site, name = f"site-{index % self.site_count}", f"part-{index:06}"
@@ -227,7 +228,8 @@ class LightWorker:
                 thread_count=2,
             )
             asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, self._session.set_inventory, inventory)
-            reports = dict.fromkeys(assignment.snapshots if self._file_inventory.files else (), self._fingerprints)
+            names = set(assignment.snapshots).difference(assignment.expected_fingerprint_snapshots)
+            reports = dict.fromkeys(names if self._file_inventory.files else (), self._fingerprints)
             seconds = 2 * ONE_WAY_SECONDS + FINGERPRINT_SECONDS * len(self._file_inventory.files or ())
             asyncio.get_running_loop().call_later(seconds, self._session.add_fingerprints, reports)
 
