@@ -350,7 +350,7 @@ class RetrainMachine:
         site_readers, placement = self._start.window.site_readers, self._planner.placement
         scheduler = Scheduler(table, workers, clock, self._copies.compute_expected_digest, site_readers, placement)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
-        members.needs_plan = False
+        members.needs_plan = self._copies.has_new_verifications = False
         members.profiles = members.pilot = self._assessment = None
         members.needs_pilot = False
         encoding = self._parent.checkpoint.encoding if self._parent else None

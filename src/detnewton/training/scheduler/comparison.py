@@ -5,8 +5,11 @@ A copy matches its fingerprint source, or is absent.
 
 from collections import ChainMap, defaultdict
 
+from msgspec.structs import replace
+
 from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.training.scheduler.readers import list_shard_names
@@ -16,6 +19,7 @@ from detnewton.training.scheduler.snapshot_table import SnapshotTable
 from detnewton.training.scheduler.workers import Worker
 
 _NO_REPORT = ShardFingerprints({})
+_NO_VERIFICATION = ShardVerification()
 
 
 class SnapshotComparison:
@@ -81,9 +85,10 @@ class SnapshotComparison:
         return names
 
     def set_report(self, worker: Worker, report: SnapshotFingerprints) -> None:
-        if worker not in self.reports or self.reports[worker].digest != report.digest:
+        if (old := self.reports.get(worker)) is None or old.digest != report.digest:
             self.reports[worker] = report
-            self.revisit_worker(worker)
+            names = {*(report.shards or ()), *((old and old.shards) or ())}
+            self._changed_shards |= names & self._list_held_shards(worker)
 
     def revisit_worker(self, worker: Worker) -> None:
         """Compare its shards again."""
@@ -107,8 +112,8 @@ class SnapshotComparison:
         """Return the workers whose verifications have changed, or None if no shard was compared."""
         names, self._changed_shards, workers = self._changed_shards & self._shards.keys(), set(), set()
         for name in sorted(names):
-            old = self.verifications.get(name) or ShardVerification()
-            new = self.verifications[name] = self._verify_shard(name)
+            old = self.verifications.get(name, _NO_VERIFICATION)
+            new = self.verifications[name] = self._verify_sizes(name) or self._verify_shard(name)
             for worker in self._copies[name]:
                 has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)
                 if has_other_paths or old.rejections.get(worker) != new.rejections.get(worker):
@@ -117,7 +122,7 @@ class SnapshotComparison:
 
     def get_expected_fingerprint(self, file: FileEntry) -> str:
         """`file` is a table's. An unlisted one keeps the fingerprint that the table was built with."""
-        if not self.get_root_files(file.shard):
+        if not ((shard := self._shards.get(file.shard)) and shard.files):
             return file.fingerprint
         return (
             self.verifications[file.shard].expected_fingerprints.get(file.path, "")
@@ -197,6 +202,36 @@ class SnapshotComparison:
         return [
             file for split in splits for file in split.files if self.get_root_files(file.shard).get(file.path) != file
         ]
+
+    def _verify_sizes(self, name: str) -> ShardVerification | None:
+        """Return what `_verify_shard` would, in a third of its time, if only the manifest's sizes decide and all match.
+
+        That holds for nearly every shard of a pool with a manifest of hashes.
+        """
+        shard, verified_paths, files = self._shards[name], {}, {}
+        if shard.files or not (self.catalog.has_expected_fingerprints and (manifest := shard.file_fingerprints)):
+            return None
+        if name in self.registry.registrations or self._designated_workers.get(name):
+            return None
+        for worker, copies in self._copies[name].items():
+            report, inventory = self.reports.get(worker), worker.inventory
+            if (
+                worker.is_designated
+                or (report and name in (report.shards or ()))
+                or (inventory and inventory.is_input_error)
+            ):
+                return None
+            for file in copies:
+                fingerprint = manifest.get(file.path)
+                if not fingerprint or get_byte_count(fingerprint) != file.byte_count:
+                    return None
+                if file.path in self.schema_paths.get(worker, ()):
+                    return None
+                if file.path not in files:
+                    files[file.path] = replace(file, version="", change_time_ns=0, fingerprint=fingerprint)
+            verified_paths[worker] = {file.path for file in copies}
+        is_complete = len(files) == len(manifest)
+        return ShardVerification(manifest, verified_paths=verified_paths, files=files) if is_complete else None
 
     def _verify_shard(self, name: str) -> ShardVerification:
         copies, holders = (

@@ -526,7 +526,9 @@ class Scheduler:
                 recipients[index] = worker
                 if worker in outstanding:
                     outstanding[worker] += self._queue.byte_counts[index]
-        for index, worker in (recipients | self._queue.deal_splits(outstanding, limit)).items():
+        recipients |= self._queue.deal_splits(outstanding, limit)
+        self.table.get_keys(list(recipients))  # It computes them together.
+        for index, worker in recipients.items():
             self._record_placement(self._placement.primaries, index, worker)
             dealt[worker].append(index)
             if index in worker.speculative_tasks:
