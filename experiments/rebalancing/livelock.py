@@ -12,12 +12,12 @@ from functools import partial
 import msgspec
 from detnewton.retrain.instructions import Allocate, Broadcast
 from detnewton.retrain.messages import Allocation, WorkerProgress
+from tests.retrain import simulated_worker
+from tests.retrain import simulation as released
 from tests.retrain.datasets import generate_hour
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES, SimulatedWorker, WorkerSpec
 
 from detnewton.numerics.limits import count_row_bytes
-from tests.retrain import simulated_worker
-from tests.retrain import simulation as released
 
 SITE_COUNT, FILES_PER_WORKER, ROWS_PER_FILE, FEATURE_COUNT = 4, 25, 128, 6
 LOAD_SLOWNESS = 1.25

@@ -117,3 +117,20 @@ fsynced: a control file of 100,000 unsynced bytes was empty afterwards on each r
 
 The 100 machines with id columns: `benchmarks.id_cluster` runs only on one machine, and `benchmarks/deployment` neither generates nor checks ids.
 The 24-hour window was not measured again.
+
+## After the run
+
+`python -m benchmarks.leader_scale --layout file-shards --hashes --files 21600 --workers 864 --file-megabytes 148` reproduces the plan's cost on one machine.
+These changes were not run on separate machines. The gains are from profiles of three retrains, in seconds of the leader's CPU time.
+
+| Change | Before | After |
+|---|---|---|
+| A shard whose copies all have the manifest's sizes skips the general verification | 0.94 | 0.43 |
+| A new plan is not compared with the verifications that it was built from | 0.16 | 0 |
+| The keys of dealt splits are computed together | 0.17 | under 0.08 |
+| The digest of an unlisted split is computed once, not for each allocation | 0.38 | not profiled |
+| A report revisits only the shards that it names | Light workers send none; real ones name their schema's file | |
+| A possessive pattern for the manifest's block lists | 0.19 | No visible gain; reverted |
+
+Alternately, on a machine whose load rose from 13 to 73, the POST to the first request took 2.68, 3.15 and 3.70 s before, and 2.83, 2.39 and 3.30 s after.
+That is about 0.4 s of the 5 s that were lost, and within the noise. What remains is spread over the manifest (0.5 s), the table (0.3 s) and the first deal (0.3 s).

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from detnewton.formats.splits import Split, find_part_rows
 
 HASH_PAGE_BYTES = 2**14
-BLOCK_LIST_PATTERN = r"(?:[0-9]{1,19}:[0-9]{1,15}:[0-9]{1,15}:(?:[0-9a-f]{16})++(?: |$))++"
+BLOCK_LIST_PATTERN = r"(?:[0-9]{1,19}:[0-9]{1,15}:[0-9]{1,15}:(?:[0-9a-f]{16})+(?: |$))+"
 MAX_SINGLE_BLOCK_BYTES = 8 * 2**20
 """A larger Parquet file always has a block list, whose last region is its footer."""
 _HASH_LENGTH = 16

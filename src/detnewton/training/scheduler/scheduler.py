@@ -58,6 +58,8 @@ class Scheduler:
     ) -> None:
         """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
         self._compute_expected_digest = compute_expected_digest
+        self._unlisted_digests: dict[int, int] = {}
+        """By split that the leader has not listed. Its expected fingerprints are the table's, so they never change."""
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers, site_readers)
@@ -351,10 +353,16 @@ class Scheduler:
         ages = table.split_ages[indices].tolist()
         has_copies = [file_inventory.files is not None for file_inventory in worker.file_inventories]
         digests = [
-            self._compute_expected_digest(worker, age, table.get_split(index)) if has_copies[age] else 0
+            self._unlisted_digests.get(index) or self._compute_digest(worker, age, index) if has_copies[age] else 0
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))
+
+    def _compute_digest(self, worker: Worker, age: int, index: int) -> int:
+        digest = self._compute_expected_digest(worker, age, self.table.get_split(index))
+        if not self.table.shards[self.table.shard_indices[index]].is_listed:
+            self._unlisted_digests[index] = digest
+        return digest
 
     def _update_capacities(self) -> None:
         capacity = sum(w.memory_capacity for w in self.workers.values() if w.is_usable and not w.is_leaving)
