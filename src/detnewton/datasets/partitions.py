@@ -1,6 +1,6 @@
 """Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from functools import cache, partial
 from urllib.parse import unquote
@@ -30,6 +30,12 @@ def parse_partition_values(path: str) -> dict[str, PartitionValue]:
         for key, separator, value in parts
         if key and separator
     }
+
+
+def parse_path_metadata(path: str, stored_names: Collection[str] = ()) -> FileMetadata:
+    """Omit the keys among the folded `stored_names`, because a stored column overrides a directory's key."""
+    values = parse_partition_values(path).items()
+    return FileMetadata(tuple(item for item in values if fold_name(item[0]) not in stored_names))
 
 
 def is_partition_field(field: pa.Field) -> bool:
@@ -63,7 +69,7 @@ def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
 
 def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
     """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
-    metadata = metadata or FileMetadata(tuple(parse_partition_values(table.path).items()))
+    metadata = metadata or parse_path_metadata(table.path)
     stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
     if not (
         constants := {key: value for key, value in metadata.partition_values if fold_name(key) not in stored_names}

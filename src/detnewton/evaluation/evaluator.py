@@ -7,7 +7,9 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.errors import InputError
+from detnewton.datasets.partitions import create_partition_filter, parse_path_metadata
+from detnewton.datasets.snapshots import DataFile
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.evaluation.predictions import (
     compute_span_margins,
     create_executor,
@@ -20,7 +22,7 @@ from detnewton.evaluation.segment_index import SegmentIndex
 from detnewton.evaluation.segment_reports import EvaluationReport, compare_all_rows, evaluate_segments
 from detnewton.formats.conventions import Convention
 from detnewton.formats.metrics import compute_metrics
-from detnewton.formats.settings import CsvDialect, DataSettings
+from detnewton.formats.settings import DataSettings
 from detnewton.model import Model
 from detnewton.model.cell_text import fold_name
 from detnewton.numerics.margin_histogram import MarginHistogram
@@ -30,15 +32,15 @@ from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.roles import RoleReader
 from detnewton.readers.selection import select_span
-from detnewton.readers.tables import is_empty_file, open_table
+from detnewton.readers.tables import is_empty_file, open_stored_table, open_table
 from detnewton.row_filter.tree import list_filter_columns
 
 
-def has_column(input_path: str, dialect: CsvDialect, name: str) -> bool:
-    """Return whether any file of `input_path` has both rows and the column `name`."""
-    for file in find_input_files(input_path):
+def has_column(input_path: str, settings: DataSettings, name: str) -> bool:
+    """Return whether any file of `input_path` that `where` can select has both rows and the column `name`."""
+    for file in _select_files(find_input_files(input_path), settings):
         with translate_read_errors(f"file {file.path}"):
-            table = open_table(file, dialect, input_names=[name])
+            table = open_table(file, settings, input_names=[name])
             if fold_name(name) in map(fold_name, table.schema.names) and any(table.read_spans([])):
                 return True
     return False
@@ -80,6 +82,24 @@ def evaluate_files(
     return report
 
 
+def _select_files(files: list[DataFile], settings: DataSettings) -> list[DataFile]:
+    """Omit the partitions that `where` excludes. If that is all of them, keep one file, whose columns are checked."""
+    if (can_match := create_partition_filter(settings)) is None:
+        return files
+
+    def list_matches(stored_names: set[str]) -> list[DataFile]:
+        matches = (file for file in files if can_match(file.metadata or parse_path_metadata(file.path, stored_names)))
+        return list(matches) or files[:1]
+
+    if (selected := list_matches(set())) == files or selected[0].metadata:
+        return selected
+    try:
+        with translate_read_errors(f"file {selected[0].path}"):
+            return list_matches(set(map(fold_name, open_stored_table(selected[0], settings).schema.names)))
+    except DetnewtonError:  # The file is empty, or its evaluation reports the cause.
+        return files
+
+
 def _score_spans(
     models: list[Model], input_path: str, settings: DataSettings, segment_index: SegmentIndex
 ) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]]:
@@ -87,7 +107,7 @@ def _score_spans(
     role_columns, roles, conventions = get_role_columns(settings), RoleReader(settings), set[Convention]()
     other_columns = [*role_columns, *list_filter_columns(settings.row_filter), *segment_index.column_names]
     with create_executor() as executor:
-        for file in (files := find_input_files(input_path)):
+        for file in _select_files(files := find_input_files(input_path), settings):
             with translate_read_errors(f"file {file.path}"):
                 try:
                     table, input_columns = open_input(

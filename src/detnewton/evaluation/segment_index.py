@@ -29,6 +29,11 @@ class SegmentIndex:
 
     def check_columns(self, table: TableFile) -> None:
         for name in map(table.resolve_name, self.column_names):
+            if name in table.struct_types:
+                example = f"{name}.{table.struct_types[name].names[0]}"
+                raise InputError(
+                    f"column {name!r} of --by is a struct, expected one of its fields, such as {example!r}"
+                )
             if (count := [*table.schema.names, *table.vector_types].count(name)) != 1:
                 raise InputError(f"column {name!r} of --by {f'occurs {count} times' if count else 'is missing'}")
             if name in table.vector_types or pa.types.is_nested(table.schema.field(name).type):

@@ -14,7 +14,8 @@ from detnewton.model.vectors import is_vector
 
 class MappedColumn(msgspec.Struct, frozen=True, array_like=True):
     name: str
-    field_id: int
+    field_id: int | None
+    """None if the table has no ids. The column is then matched by its stored name, in any case."""
     stored_names: tuple[str, ...]
     """They identify the column in a file without field ids."""
     children: tuple["MappedColumn", ...]
@@ -46,9 +47,16 @@ def _match_fields(
     fields: list[pa.Field], columns: Iterable[MappedColumn], prefix: str, parent_path: FieldPath
 ) -> Iterator[tuple[pa.Field, FieldPath]]:
     stored = {(field.metadata or {}).get(b"PARQUET:field_id", field.name): field for field in fields}
+    folded = {field.name.lower(): field for field in fields}
     for column in columns:
-        if keys := [key for key in (b"%d" % column.field_id, *column.stored_names) if key in stored]:
-            field, name = stored[keys[0]], prefix + column.name
+        if column.field_id is None:
+            field = folded.get(column.stored_names[0].lower())
+        else:
+            field = next(
+                (stored[key] for key in (b"%d" % column.field_id, *column.stored_names) if key in stored), None
+            )
+        if field is not None:
+            name = prefix + column.name
             yield pa.field(name, field.type), (path := (*parent_path, field.name))
             if _is_struct(field):
                 yield from _match_fields(list(field.type), column.children, f"{name}.", path)

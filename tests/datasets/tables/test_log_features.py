@@ -82,6 +82,24 @@ def test_delta_deletion_vector(tmp_path, storage_type):
     assert_optimum(train_model(path), REMAINING_ROWS)
 
 
+def test_another_deletion_vector_of_equal_cardinality_is_a_correction(tmp_path):
+    added = write_delta_table(path := tmp_path / "table", {"delta.enableDeletionVectors": "true"})["add"]
+    vector, snapshot_keys = None, set()
+    for version in 1, 2:
+        bitmap = struct.pack("<i", 1681511377) + BitMap64([version]).serialize()
+        removed = {"path": added["path"], "dataChange": True, "deletionVector": vector}
+        vector = {
+            "storageType": "i",
+            "pathOrInlineDv": encode_z85(bitmap),
+            "sizeInBytes": len(bitmap),
+            "cardinality": 1,
+        }
+        actions = {"remove": removed}, {"add": added | {"deletionVector": vector}}
+        (path / f"_delta_log/{version:020d}.json").write_text("\n".join(map(json.dumps, actions)))
+        snapshot_keys.add(list_files(path, "hour=1").snapshot_key)
+    assert len(snapshot_keys) == 2
+
+
 @pytest.mark.parametrize("mode", ["name", "id"])
 def test_delta_columns_exchange_their_names(tmp_path, mode):
     metadata = write_delta_table(path := tmp_path / "table", {"delta.columnMapping.mode": mode})["metaData"]

@@ -11,6 +11,8 @@ from deltalake import write_deltalake
 from sklearn.metrics import log_loss
 
 from detnewton.errors import InputError
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.settings import DataSettings
 from testing.commands import run_command
 from testing.tables import CLUSTER_OPTIONS, assert_optimum, create_rows, run_retrain, train_model, wait_for_model
 
@@ -44,7 +46,12 @@ def test_a_stored_column_overrides_the_directory(tmp_path):
     for name, hour in ("hour=1", 2), ("hour=2", 2), ("hour=3", 1):
         (tmp_path / "data" / name).mkdir(parents=True)
         pq.write_table(create_rows(hour, 0), tmp_path / "data" / name / "a.parquet")
-    assert train_model(tmp_path / "data", where="hour = 2").row_count == 6000
+    model = train_model(tmp_path / "data", where="hour = 2")
+    assert (
+        model.row_count
+        == evaluate_files(model, str(tmp_path / "data"), DataSettings(where="hour = 2")).row_count
+        == 6000
+    )
 
 
 @pytest.mark.parametrize("is_pool", [True, False])
@@ -123,8 +130,8 @@ def test_keys_are_features_in_training_and_scoring(tmp_path, is_table):
         train_model(path, features=("x", "day"))
 
 
-@pytest.mark.xfail(strict=True, reason="evaluate opens the partitions that where excludes")
 def test_evaluate_skips_directories(tmp_path):
     write_snapshot(tmp_path / "data")
     train_model(tmp_path / "data", where="device = 1").save(tmp_path / "model.json")
-    assert run_command("evaluate", tmp_path / "model.json", tmp_path / "data").returncode == 0
+    result = run_command("evaluate", tmp_path / "model.json", tmp_path / "data", "--json")
+    assert json.loads(result.stdout)["row_count"] == 6000, result.stderr

@@ -4,7 +4,8 @@ import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from typing import NamedTuple
+from decimal import Decimal
+from typing import Any, NamedTuple
 from urllib.parse import quote
 
 from detnewton.datasets.partitions import PartitionFilter, parse_partition_values
@@ -13,6 +14,7 @@ from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores.data_file import FileStore
 from detnewton.readers.stores.locations import resolve_uri
+from detnewton.row_filter.values import convert_to_datetime, convert_to_number
 
 WHOLE_TABLE = "all"
 """The name of the snapshot that has every partition."""
@@ -22,22 +24,45 @@ Partition = Mapping[str, PartitionValue]
 
 class PartitionSelection(NamedTuple):
     values: Partition
-    """The text of a snapshot's name, in which an integer may have leading zeros."""
+    """The text of a snapshot's name, which may spell a number or a time differently from the log."""
     can_match: PartitionFilter | None = None
 
     def may_contain(self, values: Partition, temporal_keys: tuple[str, ...]) -> bool:
         """`values` may lack keys."""
-
-        def is_equal(value: PartitionValue, text: PartitionValue) -> bool:
-            if isinstance(value, bool):
-                return str(value).lower() == text
-            return value == text or (isinstance(value, int | float) and str(value).zfill(len(str(text))) == text)
-
-        if not all(is_equal(values[key], text) for key, text in self.values.items() if key in values):
+        if not self.may_overlap({key: (value, value) for key, value in values.items()}, temporal_keys):
             return False
         return self.can_match is None or self.can_match(
             FileMetadata(tuple(values.items()), temporal_keys=temporal_keys)
         )
+
+    def may_overlap(self, bounds: Mapping[str, tuple[Any, ...]], temporal_keys: tuple[str, ...]) -> bool:
+        """`bounds` has the lowest and the highest value of some keys. `can_match` is not applied."""
+        texts = self.values.items()
+        return all(_is_between(text, bounds[key], key in temporal_keys) for key, text in texts if key in bounds)
+
+
+def _is_between(text: PartitionValue, bounds: tuple[Any, ...], is_temporal: bool) -> bool:
+    """Compare `text` in the type of `bounds`."""
+    lower, upper = bounds
+    if text is None or lower is None:
+        return text is lower
+    try:
+        if is_temporal:
+            return convert_to_datetime(lower) <= convert_to_datetime(text) <= convert_to_datetime(upper)
+        if isinstance(lower, bool):
+            return text in (str(lower).lower(), str(upper).lower())
+        return bool(
+            text == str(lower) or lower <= (text if isinstance(lower, str) else convert_to_number(text)) <= upper
+        )
+    except ValueError:
+        return text in bounds
+
+
+def convert_decimal(value: str | Decimal) -> PartitionValue:
+    """Return an equal int64, or a float with the same digits, or else the text."""
+    if (number := Decimal(value)) == int(number) and abs(number) < 2**63:
+        return int(number)
+    return float(number) if Decimal(repr(float(number))) == number else str(value)
 
 
 class LoggedFile(NamedTuple):
@@ -55,6 +80,8 @@ class TableLog(ABC):
     version: str
     """A Delta version or an Iceberg snapshot id."""
     partition_keys: list[str]
+    temporal_keys: tuple[str, ...]
+    """The partition keys whose values are the texts of dates or times."""
 
     @abstractmethod
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]: ...

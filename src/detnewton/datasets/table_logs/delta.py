@@ -16,7 +16,13 @@ import pyarrow.compute as pc
 from deltalake import DeltaTable
 from pyroaring import BitMap64
 
-from detnewton.datasets.table_logs.base import LoggedFile, PartitionSelection, TableLog, resolve_logged_path
+from detnewton.datasets.table_logs.base import (
+    LoggedFile,
+    PartitionSelection,
+    TableLog,
+    convert_decimal,
+    resolve_logged_path,
+)
 from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, list_live_files
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
@@ -34,6 +40,7 @@ _VALUE_PARSERS: dict[str, Any] = {
     **dict.fromkeys(("byte", "short", "integer", "long"), int),
     **dict.fromkeys(("float", "double"), float),
     "boolean": "true".__eq__,
+    "decimal": convert_decimal,
 }
 _Z85_TO_BASE85 = str.maketrans(
     "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#",
@@ -52,12 +59,12 @@ class DeltaLog(TableLog):
         metadata, schema = table.metadata(), json.loads(table.schema().to_json())
         self.version, self.partition_keys = str(table.version()), metadata.partition_columns
         is_mapped = metadata.configuration.get("delta.columnMapping.mode", "none") != "none"
-        columns = list(_map_columns(schema)) if is_mapped else []
-        self._root, self._mapping = root, encode_column_mapping(columns) if is_mapped else b""
+        columns = list(_map_columns(schema, is_mapped))
+        self._root, self._mapping = root, encode_column_mapping(columns)
         stored_names = {column.name: column.stored_names[0] for column in columns}
         stored_keys = tuple(stored_names.get(key, key) for key in self.partition_keys)
         self._types = {field["name"]: field["type"] for field in schema["fields"]}
-        self._temporal_keys = tuple(
+        self.temporal_keys = tuple(
             key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp"))
         )
         self._log = DeltaDirectory(store, f"{path}/_delta_log", str(metadata.id), stored_keys)
@@ -67,7 +74,7 @@ class DeltaLog(TableLog):
         for file in self._select_files(selection).to_pylist():
             values = tuple((key, self._parse_value(key, file[f"partition.{key}"])) for key in self.partition_keys)
             rows = self._read_deletion_vector(file["deletion_vector"]) if file["deletion_vector"] else np.empty(0)
-            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), self._temporal_keys)
+            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), self.temporal_keys)
             files.append(
                 LoggedFile(file["path"], file["size"], file["row_count"] and file["row_count"] - len(rows), metadata)
             )
@@ -104,7 +111,7 @@ class DeltaLog(TableLog):
                 groups = indexes.group_by(names, use_threads=False).aggregate([("index", "list")])
                 is_selected = [
                     selection.may_contain(
-                        {key: self._parse_value(key, row[f"partition.{key}"]) for key in keys}, self._temporal_keys
+                        {key: self._parse_value(key, row[f"partition.{key}"]) for key in keys}, self.temporal_keys
                     )
                     for row in groups.select(names).to_pylist()
                 ]
@@ -112,7 +119,7 @@ class DeltaLog(TableLog):
         return files
 
     def _parse_value(self, key: str, text: str | None) -> PartitionValue:
-        return _VALUE_PARSERS.get(self._types[key], str)(text) if text else None
+        return _VALUE_PARSERS.get(self._types[key].partition("(")[0], str)(text) if text else None
 
     def _read_deletion_vector(self, vector: dict[str, Any]) -> np.ndarray:
         """Return the deleted rows. `deltalake` can only read the vectors of the whole table at once."""
@@ -162,14 +169,18 @@ def _decode_z85(text: str) -> bytes:
     return base64.b85decode(text.translate(_Z85_TO_BASE85))
 
 
-def _map_columns(data_type: Any) -> Iterator[MappedColumn]:
+def _map_columns(data_type: Any, is_mapped: bool) -> Iterator[MappedColumn]:
+    """Without `is_mapped`, the schema still decides which of a file's columns belong to the table."""
     for field in data_type.get("fields", ()) if isinstance(data_type, dict) else ():
-        field_id, stored_name = (field["metadata"][f"delta.columnMapping.{key}"] for key in ("id", "physicalName"))
-        yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"])))
+        properties = (field["metadata"][f"delta.columnMapping.{key}"] for key in ("id", "physicalName"))
+        field_id, stored_name = properties if is_mapped else (None, field["name"])
+        yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"], is_mapped)))
 
 
 def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:
-    return f"{path} {deletion_vector['cardinality'] if deletion_vector else 0}"
+    """The protocol identifies a deletion vector by its location. Two of equal cardinality can delete other rows."""
+    vector = deletion_vector or {}
+    return " ".join([path, *(str(vector.get(key)) for key in ("storageType", "pathOrInlineDv", "offset") if vector)])
 
 
 @lru_cache(maxsize=4096)

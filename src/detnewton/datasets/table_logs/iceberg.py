@@ -14,9 +14,10 @@ from pyiceberg.partitioning import PartitionField
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
-from pyiceberg.transforms import VoidTransform
+from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform, VoidTransform
+from pyiceberg.types import BinaryType, DecimalType, FixedType, UUIDType
 
-from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog
+from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
@@ -25,6 +26,8 @@ from detnewton.readers.stores.locations import resolve_uri
 
 _EntryGroups = dict[tuple[tuple[str, PartitionValue], ...], list[ManifestEntry]]
 """A manifest's entries, by their partition values."""
+_UNORDERED_TYPES = BinaryType, DecimalType, FixedType, UUIDType
+"""`_convert_value` does not preserve the order of their values, so a manifest's bounds do not apply."""
 
 
 class _Manifest(NamedTuple):
@@ -32,15 +35,6 @@ class _Manifest(NamedTuple):
     bounds: dict[str, tuple[Any, ...]]
     """The lowest and the highest value of each partition key that has no null."""
     constants: Partition
-
-    def overlaps(self, texts: Partition) -> bool:
-        for key in texts.keys() & self.bounds.keys():
-            (lower, upper), text = self.bounds[key], texts[key]
-            if type(lower) is int and str(text).isdecimal() and not lower <= int(str(text)) <= upper:
-                return False
-            if isinstance(lower, str) and isinstance(text, str) and lower != upper and not lower <= text <= upper:
-                return False
-        return True
 
 
 def load_table(root: str) -> Table:
@@ -61,12 +55,15 @@ class IcebergLog(TableLog):
         if version and self._snapshot is None:
             raise InputError(f"snapshot id {version} of the Iceberg table has expired")
         self.version = str(self._snapshot.snapshot_id) if self._snapshot else ""
-        self._schema, self._specs = table.schema(), table.specs()
+        self._schema = table.schema()
+        self._spec_fields = {
+            spec_id: {index: field for index, field in enumerate(spec.fields) if self._is_current(field)}
+            for spec_id, spec in table.specs().items()
+        }
         self.partition_keys = [field.name for field in table.spec().fields]
         self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or ()))
-        self._temporal_keys = tuple(
-            field.name for field in self._schema.fields if str(field.field_type).startswith(("date", "timestamp"))
-        )
+        fields = (field for spec in self._spec_fields.values() for field in spec.values())
+        self.temporal_keys = tuple(sorted({field.name for field in fields if self._is_temporal(field)}))
         self._manifests: dict[int, list[_Manifest]] = {}
         self._entries: dict[str, _EntryGroups] = {}
 
@@ -88,9 +85,7 @@ class IcebergLog(TableLog):
             deletes = index.for_data_file(entry.sequence_number or 0, file, file.partition)
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
             rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
-            metadata = FileMetadata(
-                tuple(values.items()), self._mapping, encode_deleted_rows(rows), self._temporal_keys
-            )
+            metadata = FileMetadata(tuple(values.items()), self._mapping, encode_deleted_rows(rows), self.temporal_keys)
             files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
         return files
 
@@ -129,9 +124,10 @@ class IcebergLog(TableLog):
         return [
             entry
             for manifest in self._list_manifests(snapshot)
-            if manifest.overlaps(selection.values) and selection.may_contain(manifest.constants, self._temporal_keys)
+            if selection.may_overlap(manifest.bounds, self.temporal_keys)
+            if selection.may_contain(manifest.constants, self.temporal_keys)
             for items, entries in self._read_entries(manifest.file).items()
-            if selection.may_contain(dict(items), self._temporal_keys)
+            if selection.may_contain(dict(items), self.temporal_keys)
             for entry in entries
         ]
 
@@ -157,9 +153,12 @@ class IcebergLog(TableLog):
 
     def _decode_bounds(self, file: ManifestFile) -> _Manifest:
         bounds = {}
-        for field, summary in zip(self._specs[file.partition_spec_id].fields, file.partitions or (), strict=False):
-            if not (summary.contains_null or summary.contains_nan) and summary.lower_bound and summary.upper_bound:
-                data_type: Any = field.transform.result_type(self._schema.find_type(field.source_id))
+        for index, summary in enumerate(file.partitions or ()):
+            field = self._spec_fields[file.partition_spec_id].get(index)
+            if field is None or summary.contains_null or summary.contains_nan:
+                continue
+            data_type: Any = field.transform.result_type(self._schema.find_type(field.source_id))
+            if summary.lower_bound and summary.upper_bound and not isinstance(data_type, _UNORDERED_TYPES):
                 pair = summary.lower_bound, summary.upper_bound
                 bounds[field.name] = tuple(self._convert_value(field, from_bytes(data_type, bound)) for bound in pair)
         return _Manifest(file, bounds, {key: lower for key, (lower, upper) in bounds.items() if lower == upper})
@@ -167,15 +166,33 @@ class IcebergLog(TableLog):
     def _get_partition(self, file: DataFile) -> Partition:
         return {
             field.name: self._convert_value(field, file.partition[index])
-            for index, field in enumerate(self._specs[file.spec_id].fields)
-            if not isinstance(field.transform, VoidTransform)
+            for index, field in self._spec_fields[file.spec_id].items()
         }
+
+    def _is_current(self, field: PartitionField) -> bool:
+        """An earlier spec keeps its fields after their source column is dropped, or another column takes their name."""
+        column_ids = {column.name: column.field_id for column in self._schema.fields}
+        return (
+            not isinstance(field.transform, VoidTransform)
+            and self._schema.find_column_name(field.source_id) is not None
+            and column_ids.get(field.name, field.source_id) == field.source_id
+        )
+
+    def _is_temporal(self, field: PartitionField) -> bool:
+        is_time = str(self._schema.find_type(field.source_id)).startswith(("date", "timestamp"))
+        return is_time and isinstance(field.transform, IdentityTransform | DayTransform)
 
     def _convert_value(self, field: PartitionField, value: Any) -> PartitionValue:
         source_type = self._schema.find_type(field.source_id)
         is_number = str(source_type) in ("boolean", "int", "long", "float", "double")
         converted: PartitionValue = value
-        return converted if value is None or is_number else field.transform.to_human_string(source_type, value)
+        if value is None or is_number or isinstance(field.transform, BucketTransform):
+            return converted
+        if isinstance(source_type, DecimalType):
+            return convert_decimal(value)
+        if isinstance(source_type, BinaryType):  # `where` compares the stored column as text.
+            return bytes(value).decode(errors="backslashreplace")
+        return field.transform.to_human_string(source_type, value)
 
 
 def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:

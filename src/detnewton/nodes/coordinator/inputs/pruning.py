@@ -5,11 +5,11 @@ from functools import cache
 from msgspec.structs import replace
 
 from detnewton.datasets.listing import DataLocation, locate_file
-from detnewton.datasets.partitions import create_partition_filter, parse_partition_values
+from detnewton.datasets.partitions import create_partition_filter, parse_path_metadata
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import FileEntry, FileMetadata, ShardExpectation
+from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.model.cell_text import fold_name
 from detnewton.nodes.coordinator.inputs.snapshots import FileListing, Snapshot
 from detnewton.readers.errors import translate_read_errors
@@ -46,8 +46,7 @@ def _select_shards(snapshot: Snapshot, settings: DataSettings, stored_names: set
 
     @cache
     def can_match_directory(directory: str) -> bool:
-        values = parse_partition_values(f"{directory}/").items()
-        return can_match_values(FileMetadata(tuple(item for item in values if fold_name(item[0]) not in stored_names)))
+        return can_match_values(parse_path_metadata(f"{directory}/", stored_names))
 
     def can_match_file(entry: FileEntry, shard: ShardExpectation) -> bool:
         if entry.metadata:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from datetime import UTC
 from functools import cache
 from urllib.parse import quote
 
@@ -16,6 +17,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern, parse_logical_time
 from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
+from detnewton.row_filter.values import convert_to_datetime
 
 
 def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
@@ -31,7 +33,8 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         index, value = len(values) - 1, values[-1]
         if value is None or (parent := format_name(values[:-1]) if index else "") is None:
             return None
-        texts = [quote(str(value), " :+")]
+        spellings = _list_time_spellings(str(value)) if keys[index] in log.temporal_keys else []
+        texts = [quote(text, " :+") for text in (str(value), *spellings)]
         if type(value) is int:
             texts.insert(prefixes[index].endswith("%N"), f"{value:02d}")
         candidates = (f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts)
@@ -47,6 +50,14 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
             names = filter(None, map(format_name, batch))
             times = {name: time for name in names if (time := parse_logical_time(pattern, name)) is not None}
             yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
+
+
+def _list_time_spellings(text: str) -> list[str]:
+    """Return a timestamp as Spark, earlier releases of `deltalake` and later ones log it. One table can have all."""
+    if ":" not in text:
+        return []
+    time = convert_to_datetime(text).astimezone(UTC).replace(tzinfo=None)
+    return [time.isoformat(" "), time.isoformat(" ", "microseconds"), f"{time.isoformat('T', 'microseconds')}Z"]
 
 
 def has_partition_marker(location: DataLocation, name: str, marker: str) -> bool:

@@ -1,0 +1,114 @@
+"""Partition values of every type, Iceberg's transforms, and schemas that have changed."""
+
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+from pyiceberg.catalog import load_catalog
+from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
+from pyiceberg.types import StringType
+
+from detnewton.datasets.table_logs.roots import open_table_log
+from detnewton.errors import InputError
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.settings import DataSettings
+from detnewton.model import Model
+from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
+from testing.tables import assert_optimum, create_rows, train_model
+
+DECIMALS = pa.array(map(Decimal, ["1.50", "10.00", "2.25"]), pa.decimal128(5, 2))
+TIMES = pa.array([datetime(2027, 3, day, 22, tzinfo=UTC) for day in (1, 2, 3)])
+MODEL = Model(feature_names=["x"], coefficients=[1.0], intercept=0.0)
+
+
+def create_keyed_rows(values, seed=0):
+    """Each of `values` is the `key` of 300 rows."""
+    rows = create_rows(0, seed, 300 * len(values)).drop_columns("hour")
+    return rows.append_column("key", pa.array(values).take(np.arange(len(rows)) % len(values)))
+
+
+def write_iceberg_table(directory, rows, *partition_field):
+    catalog = load_catalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
+    catalog.create_namespace("ads")
+    table = catalog.create_table("ads.clicks", rows.schema)
+    table.update_spec().add_field("key", *partition_field).commit()
+    table.append(rows)
+    return table
+
+
+def count_rows(location, where=None):
+    return evaluate_files(MODEL, str(location), DataSettings(where=where)).row_count
+
+
+def test_iceberg_buckets_of_text_are_ordered_as_numbers(tmp_path):
+    """The manifest's bounds are 2 and 10, which as texts do not enclose 3."""
+    compute_bucket = BucketTransform(16).transform(StringType())
+    texts = {compute_bucket(text): text for text in map(str, range(200))}
+    table = write_iceberg_table(tmp_path, create_keyed_rows([texts[2], texts[3], texts[10]]), BucketTransform(16), "b")
+    table.append(create_keyed_rows([texts[3]]))
+    assert count_rows(f"{table.metadata_location}/b=3") == 600
+
+
+@pytest.mark.parametrize(
+    ("values", "partition_field", "where", "name"),
+    [
+        (DECIMALS, [IdentityTransform()], "key > '2'", "key=1.5"),
+        (TIMES, [DayTransform(), "day"], "day >= '2027-03-02 00:00:00'", "day=2027-03-02"),
+        (TIMES, [IdentityTransform()], "key > '2027-03-02T01:00+03:00'", "key=2027-03-02 22:00:00"),
+        ([b"a", b"b", b"c"], [IdentityTransform()], "key IN ('a', 'c')", "key=b"),
+    ],
+)
+def test_iceberg_partition_values_are_compared_in_their_type(tmp_path, values, partition_field, where, name):
+    location = write_iceberg_table(tmp_path, create_keyed_rows(values), *partition_field).metadata_location
+    assert (count_rows(location, where), count_rows(f"{location}/{name}")) == (600, 300)
+
+
+def test_delta_decimal_partition_values_are_numbers(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows(DECIMALS), partition_by=["key"])
+    assert [count_rows(tmp_path, where) for where in ("key > '2'", "key <> '1.5'", "key = 10")] == [600, 600, 300]
+    assert count_rows(tmp_path / "key=1.50") == 300
+
+
+def test_delta_timestamps_of_spark_and_deltalake_are_one_partition(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows(TIMES[:2]), partition_by=["key"])
+    commit = tmp_path / f"_delta_log/{0:020d}.json"
+    assert "T22:00:00.000000Z" in commit.read_text()
+    commit.write_text(commit.read_text().replace("T22:00:00.000000Z", " 22:00:00"))
+    write_deltalake(tmp_path, create_keyed_rows(TIMES[1:]), mode="append")
+    assert count_rows(tmp_path / "key=2027-03-02 22%3A00%3A00") == 600
+    for pattern in "key=%Y-%m-%d %H:00:00", "key=%Y-%m-%dT%H:00:00.000000Z":
+        names = [name for name, _ in iterate_partitions(open_table_log(str(tmp_path)), pattern)]
+        assert names == [f"{time:{pattern}}" for time in reversed(TIMES.to_pylist())]
+
+
+def test_iceberg_column_of_an_earlier_partition_spec_can_be_dropped(tmp_path):
+    table = write_iceberg_table(tmp_path, create_keyed_rows([1, 2]), IdentityTransform())
+    table.update_spec().remove_field("key").commit()
+    table.update_schema().delete_column("key").commit()
+    assert count_rows(table.metadata_location) == 600
+
+
+def test_delta_column_that_left_the_schema_is_no_feature(tmp_path):
+    rows = create_keyed_rows([1, 2])
+    write_deltalake(tmp_path, rows.append_column("leaked", rows["label"]), partition_by=["key"])
+    options = {"mode": "overwrite", "schema_mode": "overwrite", "predicate": "key = 2", "partition_by": ["key"]}
+    write_deltalake(tmp_path, rows.filter(rows["key"].to_numpy() == 2), **options)
+    model = train_model(tmp_path, missing="indicator")
+    assert model.feature_names == ["x", "y"]
+    assert_optimum(model, rows)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="where refuses a file that predates one of its columns")
+def test_where_reads_an_added_column_as_null_in_earlier_files(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows(["a"]).drop_columns("key"))
+    write_deltalake(tmp_path, create_keyed_rows(["a", "b"]), mode="append", schema_mode="merge")
+    assert count_rows(tmp_path, "key IS NULL OR key = 'a'") == 600
+
+
+def test_evaluation_by_a_whole_struct_names_a_field(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows([{"country": "de"}]))
+    with pytest.raises(InputError, match=r"'key' of --by is a struct, .* such as 'key\.country'"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(), ["key"])
