@@ -36,7 +36,7 @@ def map_schema(schema: pa.Schema, mapping: bytes) -> FlatSchema:
             fields.append(field)
     if not fields:
         raise InputError("none of its columns has a field id or a mapped name of the table's schema")
-    return FlatSchema(pa.schema(fields), paths, struct_types)
+    return FlatSchema(pa.schema(fields, schema.metadata), paths, struct_types)
 
 
 def _is_struct(field: pa.Field) -> bool:

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
+from msgspec import UNSET
 from pyiceberg.catalog import load_catalog
 from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
 from pyiceberg.types import StringType
@@ -15,13 +16,13 @@ from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
-from detnewton.model import Model
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
+from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
 
 DECIMALS = pa.array(map(Decimal, ["1.50", "10.00", "2.25"]), pa.decimal128(5, 2))
 TIMES = pa.array([datetime(2027, 3, day, 22, tzinfo=UTC) for day in (1, 2, 3)])
-MODEL = Model(feature_names=["x"], coefficients=[1.0], intercept=0.0)
+MODEL = build_model(feature_names=["x"], coefficients=[1.0])
 
 
 def create_keyed_rows(values, seed=0):
@@ -39,7 +40,7 @@ def write_iceberg_table(directory, rows, *partition_field):
     return table
 
 
-def count_rows(location, where=None):
+def count_rows(location, where=UNSET):
     return evaluate_files(MODEL, str(location), DataSettings(where=where)).row_count
 
 
@@ -57,7 +58,7 @@ def test_iceberg_buckets_of_text_are_ordered_as_numbers(tmp_path):
     [
         (DECIMALS, [IdentityTransform()], "key > '2'", "key=1.5"),
         (TIMES, [DayTransform(), "day"], "day >= '2027-03-02 00:00:00'", "day=2027-03-02"),
-        (TIMES, [IdentityTransform()], "key > '2027-03-02T01:00+03:00'", "key=2027-03-02 22:00:00"),
+        (TIMES, [IdentityTransform()], "key > '2027-03-02T01:00+03:00'", "key=2027-03-02T22:00:00Z"),
         ([b"a", b"b", b"c"], [IdentityTransform()], "key IN ('a', 'c')", "key=b"),
     ],
 )
