@@ -122,6 +122,16 @@ SCENARIOS = {
         ],
         4,
     ),
+    "mixed pauses": Scenario(
+        [*FIRST_HOUR, call("set_schedule", True), call("run_schedule")],
+        [
+            *(call(name, value) for name in ("set_pause", "set_schedule") for value in (True, False)),
+            call("set_pause", False, is_delayed=True),
+            call("set_schedule", True, is_delayed=True),
+            call("run_schedule"),
+        ],
+        4,
+    ),
     "restores": Scenario(
         [*TWO_HOURS, call("take_backup")],
         [

@@ -61,6 +61,9 @@ DEFECTS = {
     "a delayed resumption ends a later pause": (
         schedule.set_schedule_pause, "schedule.pause_revision or revision is not None", "False", "pauses", "schedule",
     ),
+    "a delayed resumption enables a schedule that was disabled later": (
+        schedule._enable_override, "=command.revision", "=draft.state.revision", "mixed pauses", "schedule",
+    ),
     "a queued retrain is not started": (
         planning._plan_running_attempts, "if item.is_r", "if not item.result and item.is_r", "reverts", "progress",
     ),

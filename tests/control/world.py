@@ -172,6 +172,8 @@ class World:
                 self.pause_step = self._record_pause(not settings.enabled, self.pause_step, sent_at, before)
             case commands.SetSchedulePause(is_paused=is_paused):  # `SetSchedule` does not end this pause.
                 self.command_pause_step = self._record_pause(is_paused, self.command_pause_step, sent_at, before)
+                if not is_paused:  # A resumption ends both kinds, so it must have been sent after both.
+                    self.pause_step = self._record_pause(False, self.pause_step, sent_at, before)
 
     def _record_pause(self, is_paused, pause_step, sent_at, before):
         """Return the step since which the schedule is paused, or None."""

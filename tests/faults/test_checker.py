@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.harness import defects, scenarios
-from tests.faults.harness.checker import Findings, check_fencing
+from tests.faults.harness.checker import Findings, check_fencing, use_cancellation
 from tests.faults.harness.history import History
 from tests.faults.harness.trial import run_trial
 
@@ -64,6 +64,20 @@ def test_only_a_probe_or_a_follow_up_may_repeat_a_round_of_an_earlier_leader(att
     check_fencing(history, entries, dict.fromkeys(entries, 1), findings)
 
     assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation
+
+
+@pytest.mark.parametrize(
+    ("known_version", "reason", "expected_count"),
+    [(2, "cancelled by an operator", 1), (4, "cancelled by an operator", 0), (2, "", 0)],
+)
+def test_an_earlier_effective_cancellation_explains_one_repeated_follow_up(known_version, reason, expected_count):
+    entry = {"retrain_id": "partial", "model_name": "default", "is_candidate": False, "outcome": {"state": "published"}}
+    entry |= {"model": {"snapshot": "hour-1", "coverage": 0.95}, "models": {"default": {"published_version": 1}}}
+    entries = {version: [entry | {"version": version}] for version in range(1, 5)}
+    history, used_cancellations = History(cancellations={"newer": known_version}), set()
+    history.retrains["newer"] = {"model": "default", "publish": True, "snapshot": "hour-2", "reason": reason}
+
+    assert sum(use_cancellation(entries, version, history, used_cancellations) for version in (3, 4)) == expected_count
 
 
 def test_former_leaders_late_allocation_does_not_replace_the_current_one():

@@ -81,6 +81,8 @@ class SimulatedWorker:
         self._touched_byte_count, self._read_byte_count = 0 if cluster.has_slow_new_pages else math.inf, 0
         self._splits, self._summaries, self._failures, self._parts, self._loaded_shares = {}, {}, {}, {}, {}
         self._is_working, self._wake_time, self._answered_indices = False, math.inf, []
+        self._has_task = False
+        """During a profile, which has no task, a real worker loads no split into its cache."""
 
     def stop(self):
         self.session, self._parts = None, {}
@@ -122,6 +124,7 @@ class SimulatedWorker:
     def set_splits(self, request, splits, expected_byte_count):
         self._splits, self._columns = splits, decode_value(request.columns, Columns)
         self._failures = {index: failure for index, failure in self._failures.items() if index in splits}
+        self._has_task = bool(request.task)
         self._start_work()
 
     def start_part(self, number, request, reference_blob, splits, is_supplement):
@@ -274,7 +277,8 @@ class SimulatedWorker:
             checks = cluster.faults.is_hung, cluster.faults.get_load_failure
             return not any(check(name, file.path, cluster.now) for check in checks for file in key[1].files)
 
-        keys = (self._get_key(index) for index in self._answered_indices if session and index in self._splits)
+        indices = self._answered_indices if session and self._has_task else ()
+        keys = (self._get_key(index) for index in indices if index in self._splits)
         if (key := next(filter(needs_load, keys), None)) is None:
             return False
         seconds = (

@@ -26,6 +26,7 @@ from tests.faults.harness.training_data import compute_gap, find_window
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
 GAP_TOLERANCE = 1e-8
+_CANCELLED_REASON = "cancelled by an operator"
 
 
 class Findings:
@@ -57,14 +58,14 @@ def check_history(cluster, final_models, findings):
     _check_log(cluster.directory / "nodes.log", findings)
     findings.counts["splits with speculative tasks"] += history.count_splits(SPECULATIVE_ROLE)
     _check_channels(entries, findings)
-    previous, previous_by_target, attempts = None, {}, {}
+    previous, previous_by_target, attempts, used_cancellations = None, {}, {}, set()
     for version, (entry, *_) in entries.items():
         for site in (sites := entry["model"].get("suspended_sites", [])):
             source = entries[entry["source_version"]][0]["model"] if entry["source_version"] in entries else {}
             is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry, history))
+        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entries, version, history))
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
@@ -79,7 +80,9 @@ def check_history(cluster, final_models, findings):
         except LookupError as error:
             findings.require(False, "P2", f"version {version}: {error}")
             continue
-        _check_sequence(entries, stored, previous_by_target.get(_get_target(entry)), history, findings)
+        _check_sequence(
+            entries, stored, previous_by_target.get(_get_target(entry)), history, used_cancellations, findings
+        )
         _check_epoch(stored, previous, findings)
         _check_admission(stored, history, findings)
         _check_hessians(stored.record, cluster.workers, history, findings)
@@ -113,9 +116,20 @@ def _is_interleaved(entries, stored):
     return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
 
 
-def _list_skipped_snapshots(entry, history):
+def _list_skipped_snapshots(entries, version, history):
     """Only a candidate without the ids of the model in service is worse than it, and so repeats without older hours."""
-    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {}) if entry["is_candidate"] else {}
+    entry, earlier = entries[version][0], (entries[number][0] for number in range(1, version) if number in entries)
+    if (
+        not entry["is_candidate"]
+        or "ids" in history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
+    ):
+        return set()
+    if not any(
+        item["model_name"] == entry["model_name"] and _is_published(item) and item["model"].get("ids")
+        for item in earlier
+    ):
+        return set()
+    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {})
     names = {name for name, cause in causes.items() if "the settings omit its column 'ad'" in cause}
     return names.difference(entry["model"]["older_snapshots"])
 
@@ -213,20 +227,26 @@ def _is_follow_up_start(entries, version):
     return not entries[version][0]["is_renewal"] and _is_partial_publication(previous)
 
 
-def _may_repeat_follow_up(entries, version, history):
-    """Return whether the retrain's partial model is in service, and one of a newer snapshot was cancelled before."""
-    earlier_ids = (key for key, known_version in history.cancellations.items() if known_version < version)
-    entry, cancelled = entries[version][0], filter(None, map(history.retrains.get, earlier_ids))
-    served = next(filter(_is_published, _list_earlier_entries(entries, version)), None)
-    return (
-        bool(served)
-        and (served["retrain_id"], _is_partial_publication(served)) == (entry["retrain_id"], True)
-        and any(
-            (item["model"], item["publish"]) == (entry["model_name"], True)
-            and get_hour(item["snapshot"]) > get_hour(entry["model"]["snapshot"])
-            for item in cancelled
-        )
-    )
+def use_cancellation(entries, version, history, used_cancellations):
+    """Return whether a cancellation explains that `version` repeats the follow-up of the partial model in service.
+
+    It has ended a retrain of a newer snapshot, was sent before `version` was known, and explains one repetition.
+    """
+    entry, served = entries[version][0], next(filter(_is_published, _list_earlier_entries(entries, version)), None)
+    if not served or served["retrain_id"] != entry["retrain_id"] or not _is_partial_publication(served):
+        return False
+    for retrain_id, known_version in history.cancellations.items():
+        status = history.retrains.get(retrain_id)
+        if (
+            status
+            and (status["model"], status["publish"], status["reason"]) == (entry["model_name"], True, _CANCELLED_REASON)
+            and get_hour(status["snapshot"]) > get_hour(entry["model"]["snapshot"])
+            and known_version < version
+            and retrain_id not in used_cancellations
+        ):
+            used_cancellations.add(retrain_id)
+            return True
+    return False
 
 
 def _lacks_rows_of_served_window(status, history, entries):
@@ -261,7 +281,7 @@ def _check_outcomes(history, entries, findings):
     for retrain_id, status in history.retrains.items():
         findings.counts["retrains"] += 1
         description = f"retrain {retrain_id} of {status['snapshot']} is {status['state']}"
-        if status["reason"] == "cancelled by an operator" and retrain_id in history.cancellations:
+        if status["reason"] == _CANCELLED_REASON and retrain_id in history.cancellations:
             findings.counts["cancelled retrains"] += 1
             findings.require(not versions[retrain_id], "outcome", f"{description}; stored: {versions[retrain_id]}")
             continue
@@ -305,7 +325,7 @@ def check_fencing(history, entries, attempts, findings):
         findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
-def _check_sequence(entries, stored, previous_round, history, findings):
+def _check_sequence(entries, stored, previous_round, history, used_cancellations, findings):
     """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
@@ -317,12 +337,14 @@ def _check_sequence(entries, stored, previous_round, history, findings):
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
         or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
-        or _list_skipped_snapshots(entries[version][0], history)
-        != _list_skipped_snapshots(entries[previous["version"]][0], history)
+        or _list_skipped_snapshots(entries, version, history)
+        != _list_skipped_snapshots(entries, previous["version"], history)
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
-        is_restarted = is_restarted or (is_new_attempt and _may_repeat_follow_up(entries, version, history))
+        is_restarted = is_restarted or (
+            is_new_attempt and use_cancellation(entries, version, history, used_cancellations)
+        )
         findings.require(is_new_attempt == is_restarted, "P1", f"version {version} belongs to the wrong attempt")
     expected_number = previous["round_number"] + 1 if is_same_retrain and not is_restarted else 1
     message = f"version {version} commits round {summary['round_number']}, but round {expected_number} is next"
