@@ -49,6 +49,22 @@ settings, as a shared read does. A key now has the log's type or is text, which 
 Pruning keeps the digests of the whole listing, so workers that list a snapshot still agree with the leader. One remaining file's schema shows whether a
 stored column overrides a directory's key.
 
+## Wrong rows that a comparison with the libraries found
+
+Each was shown with `detnewton train` or on a cluster, except the binary key, which only its test shows.
+
+| Case | Result | Cause and fix |
+|---|---|---|
+| A snapshot of an Iceberg bucket of text | 1,200 of 1,266 rows | The manifest's bounds were texts, and "2" to "10" excludes "3". A bucket is now an integer |
+| A Delta timestamp key in Spark's and in `deltalake`'s spelling | 300 of 600 rows | Names were compared as text. They are now compared in the key's type |
+| `key > '2'` on a decimal key; a time literal on an Iceberg day; a binary key | 400 of 800 rows; none | The values were untyped text, or Base64 |
+| A second deletion vector of the same cardinality | The previous model | The cardinality was its identity. Now its location is |
+| A column that left a Delta schema without column mapping | Still a feature | Only the files' schemas were read. Every file now carries the table's |
+| An Iceberg column that an earlier spec used is dropped | The table was unreadable | Such partition fields are now ignored |
+
+The schema is part of a file's entry, so adding a column makes the workers read a Delta window again, as it already did for Iceberg. Sending it only
+for files with a dropped column would avoid that, but the log does not say which those are. A decimal with over 15 digits that is no int64 stays text.
+
 ## Wrong guesses
 
 - PyIceberg's `MappedField` is false when it has no children, so files imported with `add_files` matched no column. The benchmark found it.
