@@ -90,3 +90,10 @@ processes on four cores. It saved no version, and a concurrent cluster of five r
 standby connection every 2 s. That is the right reaction to a path that withholds allocations. But the standby's repeated `Assignment` made the proxy
 release them, so the worker no longer had a stale one: the saved traffic shows allocations 2 to 9 as delivered. The proxy now releases them only for another assignment.
 With a longer pause than the test's, one of four runs also failed without that release. Its cause is not known; a worker that reconnects has no allocation to be stale.
+
+## An open failure of the check of rejections
+
+`python -m tests.faults.long_run --models --ids --replicas 3 --workers pool --clusters 32 --only 1` failed `_check_rejection` twice, with nearly equal losses:
+a rejected model was 0.5% better than the one in service on the two contents that neither was trained on. The first was scored again, on fresh samples
+of 20 times an hour's rows. It was 1.06% worse on the next hour, which is what the gate predicts, and 0.27% better on its own. The ids drift, so the sign depends
+on the hour, and the check's sample is small. The check is unchanged. Its replacement should score a large, fresh sample of the next hour.
