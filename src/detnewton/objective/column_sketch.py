@@ -1,16 +1,18 @@
 """A summary of a numeric column that, up to rounding, does not depend on how its cells are divided or ordered."""
 
 import math
+import struct
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
 from detnewton.numerics.layout import SKETCH_TAIL_SIZE
 from detnewton.numerics.native import call_kernel
 
-_SKETCH_TYPE = np.dtype([("tails", "<f8", (2, 2 * SKETCH_TAIL_SIZE)), ("interior", "<f8", 3)])
-"""The lowest and the highest distinct values with their counts, then the other cells' count, mean and variance."""
+_VALUE_COUNT = 2 * SKETCH_TAIL_SIZE
+_SKETCH_FORMAT = struct.Struct(f"<{2 * _VALUE_COUNT + 3}d")
+"""The lowest and the highest distinct values, then their counts, then the other cells' count, mean and variance."""
 _MAX_PENDING_COUNT = 256
 _PROBABILITIES = np.array([1, 3, 5]) / 6
 
@@ -31,8 +33,7 @@ class SketchSum:
         # With few distinct values, the two tails overlap. Adding 0.0 removes the sign of a zero.
         pairs = zip(extremes.tolist(), counts.tolist(), strict=True)
         tail_items = sorted({(value + 0.0, count) for value, count in pairs if math.isfinite(value)})
-        tails = list(zip(*tail_items, *[(0.0, 0.0)] * (2 * SKETCH_TAIL_SIZE - len(tail_items)), strict=True))
-        self.add_columns({name: np.array((tails, interior), _SKETCH_TYPE).tobytes()})
+        self.add_columns({name: _pack_sketch(tail_items, interior.tolist())})
 
     def add_columns(self, sketches: Mapping[str, bytes]) -> None:
         for name, sketch in sketches.items():
@@ -51,10 +52,10 @@ class SketchSum:
 
 def estimate_quantiles(sketch: bytes) -> list[float] | None:
     """Return the quantiles at 1/6, 1/2 and 5/6, or None if the column has no cell."""
-    ((tails, (count, mean, variance)),) = np.frombuffer(sketch, _SKETCH_TYPE)
-    values, counts = _sum_counts(*tails)
-    if not len(values):
+    *_, count, mean, variance = fields = _SKETCH_FORMAT.unpack(sketch)
+    if not (tail_items := _sum_counts([fields])):
         return None
+    values, counts = np.transpose(tail_items)
     if count:
         estimates = np.clip(
             mean + math.sqrt(variance) * np.array([-1, 0, 1]), *values[SKETCH_TAIL_SIZE - 1 : SKETCH_TAIL_SIZE + 1]
@@ -72,21 +73,27 @@ def _round_like_cells(estimates: np.ndarray, cells: np.ndarray) -> np.ndarray:
         return estimates.astype(np.float32) if (cells.astype(np.float32) == cells).all() else estimates
 
 
-def _sum_counts(values: np.ndarray, counts: np.ndarray) -> np.ndarray:
-    """Return the distinct values that have a count, in ascending order, and their total counts."""
-    distinct_values, indices = np.unique(values[counts > 0], return_inverse=True)
-    return np.array([distinct_values, np.bincount(indices, counts[counts > 0])])
+def _pack_sketch(tail_items: Sequence[tuple[float, float]], interior: Sequence[float]) -> bytes:
+    values, counts = zip(*tail_items, *[(0.0, 0.0)] * (_VALUE_COUNT - len(tail_items)), strict=True)
+    return _SKETCH_FORMAT.pack(*values, *counts, *interior)
+
+
+def _sum_counts(unpacked_sketches: Iterable[Sequence[float]]) -> list[tuple[float, float]]:
+    """Return the distinct tail values that have a count, in ascending order, each with its total count."""
+    totals: dict[float, float] = defaultdict(float)
+    for fields in unpacked_sketches:
+        for value, count in zip(fields[:_VALUE_COUNT], fields[_VALUE_COUNT:], strict=False):
+            totals[value] += count
+    return sorted(item for item in totals.items() if item[1] > 0)
 
 
 def _merge_sketches(sketches: Sequence[bytes]) -> bytes:
-    table = np.frombuffer(b"".join(sorted(sketches)), _SKETCH_TYPE)
-    tails = _sum_counts(table["tails"][:, 0], table["tails"][:, 1])
-    inner_values, inner_counts = tails[:, SKETCH_TAIL_SIZE:-SKETCH_TAIL_SIZE]
-    counts, means, variances = np.hstack([table["interior"].T, [inner_counts, inner_values, 0 * inner_counts]])
-    interior = [0.0, 0.0, 0.0]
-    if counts.any():
-        mean = np.average(means, weights=counts)
-        interior = [counts.sum(), mean, np.average(variances + (means - mean) ** 2, weights=counts)]
-    tails = np.delete(tails, slice(SKETCH_TAIL_SIZE, -SKETCH_TAIL_SIZE), axis=1)
-    tails = np.hstack([tails, np.zeros((2, 2 * SKETCH_TAIL_SIZE - tails.shape[1]))])
-    return np.array((tails, interior), _SKETCH_TYPE).tobytes()
+    """It runs for every column of every split, mostly on two sketches, for which NumPy is several times slower."""
+    unpacked_sketches = list(map(_SKETCH_FORMAT.unpack, sketches))
+    tail_items, inner = _sum_counts(unpacked_sketches), slice(SKETCH_TAIL_SIZE, -SKETCH_TAIL_SIZE)
+    parts = [fields[-3:] for fields in unpacked_sketches] + [(count, value, 0.0) for value, count in tail_items[inner]]
+    del tail_items[inner]
+    total_count = math.fsum(count for count, _, _ in parts)
+    mean = math.fsum(count * value for count, value, _ in parts) / (total_count or 1)
+    square_total = math.fsum(count * (variance + (value - mean) ** 2) for count, value, variance in parts)
+    return _pack_sketch(tail_items, (total_count, mean, square_total / (total_count or 1)))
