@@ -33,7 +33,7 @@ from detnewton.readers.columns import (
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.row_ranges import read_split_spans
 from detnewton.readers.selection import select_span
-from detnewton.readers.table_file import MAX_SPAN_BYTES, RowSpan, read_column_parts
+from detnewton.readers.table_file import BATCH_ROW_COUNT, MAX_SPAN_BYTES, RowSpan, TableFile, read_column_parts
 from detnewton.readers.tables import is_empty_file, open_table
 from detnewton.row_filter.tree import list_filter_columns
 
@@ -91,8 +91,7 @@ def profile_split(
             has_weight = np.concatenate(weights) > 0 if weights else None
             if (is_selected := span.is_selected) is not None:
                 has_weight = is_selected if has_weight is None else has_weight & is_selected
-            for name, part, column in read_column_parts(span, numeric_names):
-                values = cells.convert_column(column, name, part, allows_missing=True)
+            for name, part, values in _read_numeric_parts(table, span, numeric_names):
                 rows = slice(start := part.first_row - span.first_row, start + len(values))
                 sketches.add_values(name, values if has_weight is None else values[has_weight[rows]])
                 if name in bucket_names:
@@ -123,6 +122,20 @@ def profile_split(
         sketches=sketches.merge_columns(),
         samples=sample_sum.samples,
     )
+
+
+def _read_numeric_parts(table: TableFile, span: RowSpan, names: list[str]) -> Iterator[tuple[str, RowSpan, np.ndarray]]:
+    """The page decoder takes the float columns of a local file that it can. Arrow reads all others."""
+    pending = {table.resolve_name(name): name for name in names}
+    if span.pages and span.pages.layout.file.is_local and 0 < span.row_count <= BATCH_ROW_COUNT:
+        rows = range(span.first_row, span.first_row + span.row_count)
+        types = dict(zip(table.schema.names, table.schema.types, strict=True))
+        for float_type, dtype in (pa.float32(), np.float32), (pa.float64(), np.float64):
+            stored_names = [name for name in pending if types[name] == float_type]
+            for name, values in span.pages.decode_columns(stored_names, rows, np.dtype(dtype)):
+                yield pending.pop(name), span, values
+    for name, part, column in read_column_parts(span, list(pending.values())):
+        yield name, part, cells.convert_column(column, name, part, allows_missing=True)
 
 
 def _count_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> Iterator[tuple[str, int]]:

@@ -13,8 +13,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.model.struct_fields import FieldPath, get_column
+from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
-from detnewton.readers.parquet.kernels.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
+from detnewton.readers.parquet.kernels.fields import ABSENT, SCRATCH_BYTES, STACK_SHAPE, Codec, Job, encode_path
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.stores.data_file import DataFile
 from detnewton.readers.stores.downloads import ByteRange
@@ -32,6 +33,7 @@ _TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
 """Reading such a gap costs less than another read."""
 _STREAM_BUFFER_BYTES = 4 * 2**20
+_DECODED_CELL_COUNT = 2**19
 _TEXT_BATCH_ROW_COUNT = 1024
 """The most cells of text that are decoded at once. Writers check a page's size at such intervals."""
 _TEXT_BATCH_BYTES = 4 * 2**20
@@ -223,6 +225,30 @@ class SpanPages:
         buffers = self.input.read_ranges(list(zip(starts.tolist(), stops.tolist(), strict=True)))
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
+
+    def decode_columns(self, names: list[str], rows: range, dtype: np.dtype) -> Iterator[tuple[str, np.ndarray]]:
+        """Yield those of the stored columns `names` that the page decoder accepts. Each array is valid until the next.
+
+        `dtype` is a float type that holds their values exactly.
+        """
+        if not names:
+            return
+        jobs, batch_size = self.plan_jobs(names, rows), max(_DECODED_CELL_COUNT // len(rows), 1)
+        row_counts = jobs[:, :1, Job.STOP_ROW] - jobs[:, :1, Job.START_ROW]
+        jobs[:, :, Job.ITEM_SIZE] = dtype.itemsize
+        jobs[:, :, Job.TARGET_ADDRESS] = (row_counts.cumsum(axis=0) - row_counts) * dtype.itemsize
+        is_small = batch_size * jobs[:, :, Job.BYTE_COUNT].sum(axis=0) <= _LARGE_CHUNK_BYTES
+        columns = np.flatnonzero(jobs[:, :, Job.IS_DECODED].all(axis=0) & is_small)
+        values = allocate_buffer(batch_size * len(rows) * dtype.itemsize).view(dtype).reshape(batch_size, -1)
+        scratch, stack = allocate_buffer(SCRATCH_BYTES), np.empty(STACK_SHAPE, np.int64)
+        for start in range(0, len(columns), batch_size):
+            batch_jobs = jobs.take(batch := columns[start : start + batch_size], axis=1)
+            batch_jobs[:, :, Job.TARGET_ADDRESS] += values.ctypes.data + np.arange(len(batch)) * values.strides[0]
+            buffers = self.read_chunks(batch_jobs)
+            call_kernel("decode_chunks", batch_jobs.reshape(-1, len(Job)), scratch, stack)
+            del buffers
+            for index in np.flatnonzero(batch_jobs[:, :, Job.IS_DECODED].all(axis=0)):
+                yield names[batch[index]], values[index]
 
     def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
         """Yield a column in batches of `row_count` rows, without holding its whole chunk."""
