@@ -42,6 +42,7 @@ _TASK_BYTES = 15 * 2**20
 _READ_AHEAD_TASK_BYTES = _TASK_BYTES // 4
 """Where small reads cost no more than large ones, small buffers save page faults."""
 _BATCH_CELL_COUNT = 2**19
+"""Of float64 values. The page decoder takes twice as many float32 ones."""
 THREAD_BUFFER_BYTES = 32 * 2**20
 """What a decoding thread holds: a task's column chunks, a page, a dictionary, and a batch with its rounding errors."""
 _SHORT_CHUNK_ROW_COUNT = 2**18
@@ -339,13 +340,18 @@ class ChunkLoader:
             assert segment.span.pages is not None
             with translate_read_errors(segment.context):
                 buffers += segment.span.pages.read_chunks(jobs[start:stop])
-        scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(8 * self._row_count * self._batch_size)
-        addresses = values.ctypes.data + np.arange(len(columns)) % self._batch_size * 8 * self._row_count
+        item_size = int(jobs[0, :, Job.ITEM_SIZE].max())
+        batch_size, column_bytes = (
+            max(8 * _BATCH_CELL_COUNT // item_size // self._row_count, 1),
+            item_size * self._row_count,
+        )
+        scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(column_bytes * batch_size)
+        addresses = values.ctypes.data + np.arange(len(columns)) % batch_size * column_bytes
         jobs[:, :, Job.TARGET_ADDRESS] += addresses
         sources = np.column_stack([addresses, jobs[0, :, Job.ITEM_SIZE], columns])
         jobs, stack = jobs.transpose(1, 0, 2).copy(), np.empty(STACK_SHAPE, np.int64)
-        for start in range(0, len(columns), self._batch_size):
-            batch = slice(start, start + self._batch_size)
+        for start in range(0, len(columns), batch_size):
+            batch = slice(start, start + batch_size)
             call_kernel("decode_chunks", jobs[batch].reshape(-1, len(Job)), scratch, stack)
             if len(decoded := sources[batch][jobs[batch, :, Job.IS_DECODED].all(axis=1)]):
                 stored |= set(decoded[:, 2].tolist()).difference(self.builder.store_addresses(decoded))
