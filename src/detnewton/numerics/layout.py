@@ -29,6 +29,7 @@ KERNEL_SIGNATURES = (
     ("sketch_column", "ffdd"),
     ("sketch_column", "dddd"),
     ("read_footer", "Blllll"),
+    ("summarize_values", "dld"),
     ("compute_curvatures", "fdd"),
     ("mark_extreme_rows", "fld?"),
     ("measure_movement", "ffdi"),

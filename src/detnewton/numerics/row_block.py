@@ -12,7 +12,6 @@ from detnewton.numerics.layout import (
     CACHE_LINE_BYTES,
     COLUMN_GROUP_SIZE,
     ROW_GROUP_SIZE,
-    ROW_KEY_MULTIPLIER,
     Statistic,
 )
 from detnewton.numerics.limits import MAX_MAGNITUDE
@@ -330,9 +329,9 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
 
     The hashes of consecutive ranges add up to that of their union, so it does not depend on the division into blocks.
     """
-    bits = values.astype(np.float64).view(np.uint64)
-    keyed = bits ^ np.arange(first_row, first_row + len(values), dtype=np.uint64) * np.uint64(ROW_KEY_MULTIPLIER)
-    return np.uint64(((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits).sum())
+    statistics = np.zeros(len(Statistic))
+    call_kernel("summarize_values", np.ascontiguousarray(values, np.float64), first_row, statistics)
+    return np.uint64(statistics.view(np.uint64)[Statistic.HASH_BITS])
 
 
 def _choose_tile_shape(row_count: int, feature_count: int, tile_row_count: int) -> tuple[int, int, int]:

@@ -29,6 +29,7 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
     "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 1, 2)),
     "summarize_columns": (store_kernel.summarize_columns, (3, 1, 3, 1, 1, 1, 1, 2)),
+    "summarize_values": (store_kernel.summarize_values, (1, 0, 1)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),

@@ -12,6 +12,7 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Stat
 
 _MAX_INT64 = 2**63 - 1
 _FLOAT32_MAX_INTEGER = 2.0**24
+_NO_SUMS = 0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0)
 
 
 @compile_kernel()
@@ -56,8 +57,8 @@ def _store_column(
 ) -> None:
     (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
     shift = _choose_shift(values, sample_rows, scratch)
-    row_count, no_sums = tiles.shape[2], (0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0))
-    sums, copied_count = no_sums, len(values) // row_count if values.itemsize == 4 and shift == 0 else 0
+    row_count = tiles.shape[2]
+    sums, copied_count = _NO_SUMS, len(values) // row_count if values.itemsize == 4 and shift == 0 else 0
     if copied_count:
         source, target = np.int64(values.ctypes.data), np.int64(tiles.ctypes.data) + 4 * column * row_count
         sums = copy_and_summarize(source, target, tiles.strides[0], copied_count, row_count, first_row)
@@ -68,7 +69,7 @@ def _store_column(
     origin = min(max(0.0, minimum), maximum)
     if shift == 0 and values.itemsize > 4 and (abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin):
         shift = origin
-        _summarize_values(values, shift, first_row, no_sums, statistics)
+        _summarize_values(values, shift, first_row, _NO_SUMS, statistics)
     statistics[Statistic.SHIFT.value] = shift
     statistics[Statistic.MAGNITUDE.value] = (
         abs(minimum) if abs(minimum) > maximum or minimum != minimum else abs(maximum)
@@ -124,6 +125,12 @@ def _choose_unit(deviation: float) -> float:
     if 1e20 < deviation < np.inf or 1e-290 < deviation < 1e-10:
         return np.int64(((np.float64(deviation).view(np.int64) >> 52) - 31) << 52).view(np.float64)
     return 1.0
+
+
+@compile_kernel()
+def summarize_values(values: np.ndarray, first_row: int, statistics: np.ndarray) -> None:
+    """Set the unweighted sums, the extremes and the hash of values that are not stored."""
+    _summarize_values(values, 0.0, first_row, _NO_SUMS, statistics)
 
 
 @compile_kernel(reorders_sums=True)
