@@ -22,8 +22,6 @@ from detnewton.numerics.jit.memory_access import (
 _DEGREE_BYTES = 8 * 300
 _MARGIN_BYTES = 40 * BLOCK_BYTES
 EXTRA_SCRATCH_BYTES = 3 * _MARGIN_BYTES
-_WINDOW_BYTES = 2**14
-"""Of removed words, which stay in the L1 cache."""
 _PREFETCH_BYTES = 4096
 _ONES = 0xFFFFFFFF
 _TABLES = np.array(
@@ -37,23 +35,18 @@ def compute_crc32(address: int, byte_count: int, scratch: int) -> int:
     """`scratch` is the address of `byte_count + EXTRA_SCRATCH_BYTES` bytes."""
     state, folded_count = _ONES, (byte_count - _DEGREE_BYTES) // BLOCK_BYTES * BLOCK_BYTES
     if folded_count > 0:
-        removed = scratch + _MARGIN_BYTES
+        removed, remainder = scratch + _MARGIN_BYTES, scratch + 2 * _MARGIN_BYTES + folded_count
         for offset in range(0, _MARGIN_BYTES, BLOCK_BYTES):
             xor_blocks(scratch + offset, (address, address))
+            xor_blocks(removed + folded_count + offset, (address, address))
         store_value(removed - _DEGREE_BYTES, np.uint32(_ONES))
         for offset in range(0, folded_count, BLOCK_BYTES):
-            if removed == scratch + _MARGIN_BYTES + _WINDOW_BYTES:
-                copy_bytes(scratch, removed - _MARGIN_BYTES, _MARGIN_BYTES)
-                removed = scratch + _MARGIN_BYTES
             prefetch_line(address + offset + _PREFETCH_BYTES)
-            _add_removed_words(removed, address + offset, removed)
-            removed += BLOCK_BYTES
-        for offset in range(0, _MARGIN_BYTES, BLOCK_BYTES):
-            xor_blocks(removed + offset, (address, address))
-        byte_count, remainder = byte_count - folded_count, removed + _MARGIN_BYTES
+            _add_removed_words(removed + offset, address + offset, removed + offset)
+        byte_count -= folded_count
         copy_bytes(remainder, address + folded_count, byte_count)
         for offset in range(0, byte_count, BLOCK_BYTES):
-            _add_removed_words(remainder + offset, remainder + offset, removed + offset)
+            _add_removed_words(remainder + offset, remainder + offset, removed + folded_count + offset)
         state, address = 0, remainder
     for index in range(byte_count // 8):
         word, state = load_value(address + 8 * index, np.int64) ^ state, 0
