@@ -16,6 +16,7 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize
 from detnewton.model.encoding import Encoding, InputColumn
 from detnewton.objective.profile import MAX_PROFILED_CATEGORY_COUNT, SplitProfile
+from detnewton.readers import cells
 from tests.model.profiling import build_encoding, profile_file
 
 
@@ -124,3 +125,36 @@ def test_feature_names_do_not_collide():
     features = Encoding(columns=tuple(columns)).list_features()
     meanings = {(f.column.name, f.kind, f.offset if f.kind.name == "CATEGORY" else None) for f in features}
     assert len({feature.name for feature in features}) == len(meanings)
+
+
+@pytest.mark.parametrize("part_count", [1, 3])
+@pytest.mark.parametrize("options", [{}, {"where": "narrow > 0"}, {"weight": "weight"}])
+def test_page_decoder_and_arrow_give_equal_profiles(tmp_path, monkeypatch, part_count, options):
+    values = np.random.default_rng(0).normal(size=3000)
+    columns = {
+        "narrow": values.astype(np.float32),
+        "wide": values,
+        "nan": np.where(values > 2, np.nan, values),
+        "null": pa.array(values, mask=values < -2),
+        "integer": (10 * values).astype(np.int64),
+    }
+    table = pa.table(columns | {"weight": 1.0 * (values < 1)})
+    pq.write_table(table, tmp_path / "pages.parquet", row_group_size=700, write_page_checksum=True)
+    (tmp_path / "arrow").mkdir()
+    pq.write_table(table, tmp_path / "arrow" / "pages.parquet", row_group_size=700, compression="zstd")
+    arrow_names, convert_column = set(), cells.convert_column
+
+    def record_conversion(column, name, *arguments, **keywords):
+        arrow_names.add(name)
+        return convert_column(column, name, *arguments, **keywords)
+
+    def profile_parts(directory):
+        settings = {"missing": "indicator", "bucket": ("narrow",), **options}
+        path = directory / "pages.parquet"
+        return [profile_file(path, list(columns), part, part_count, **settings) for part in range(part_count)]
+
+    expected = profile_parts(tmp_path / "arrow")
+    monkeypatch.setattr(cells, "convert_column", record_conversion)
+    assert profile_parts(tmp_path) == expected
+    assert arrow_names & columns.keys() >= {"null", "integer"}
+    assert arrow_names.isdisjoint(["wide", "nan"])

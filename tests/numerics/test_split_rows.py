@@ -10,10 +10,12 @@ from scipy.special import expit
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RoundKind
+from detnewton.numerics.layout import ROW_KEY_MULTIPLIER
 from detnewton.numerics.linear_solver import pack_symmetric, unpack_symmetric
-from detnewton.numerics.row_block import InvalidValueError
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import build_split_rows
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
 from detnewton.optimizer.reference import Reference
@@ -296,3 +298,38 @@ os.wait()
 """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
     assert result.stdout == "-0.5 0.25\n" * 2, result.stderr
+
+
+@pytest.mark.parametrize("row", [0, 9, 300, 999])
+@pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf])
+def test_invalid_float32_cell_is_refused_in_whole_and_partial_tiles(row, value):
+    rows = generate_rows(1000, 3)
+    rows["features"][row, 1] = value
+    with pytest.raises(InvalidValueError):
+        build_split_rows(**rows)
+
+
+@pytest.mark.parametrize("scale", [1.0, 2.0**-60, 2.0**90])
+@pytest.mark.parametrize("row_count", [256, 1000])
+def test_float32_and_float64_columns_have_equal_hashes_moments_and_cells(row_count, scale):
+    values = np.float32(scale) * generate_rows(row_count, 1)["features"][:, 0]
+    zeros = np.zeros(row_count, bool)
+    builder = RowBlockBuilder(2**33 + 5, 2, RowRoles(zeros, ~zeros, zeros, zeros), TileMemory())
+    builder.store_columns([0, 1], [values, exact := values.astype(np.float64)])
+    block, moments = builder.finish_block(), builder.compute_moments()
+    words = exact.view(np.uint64)
+    keyed = words ^ np.arange(block.first_row, block.first_row + row_count, dtype=np.uint64) * ROW_KEY_MULTIPLIER
+    expected_hash = ((keyed >> 32) * (keyed & 0xFFFFFFFF) + words).sum()
+    assert [*builder.get_column_hashes(), hash_values(values, block.first_row)] == [expected_hash] * 3
+    assert_array_equal([moments.minima, moments.maxima], [[exact.min()] * 2, [exact.max()] * 2])
+    assert_allclose([moments.means, moments.variances], [[exact.mean()] * 2, [exact.var()] * 2], rtol=1e-12)
+    for column in range(2):
+        assert_array_equal(block.restore_column(column)[0][:row_count], exact)
+
+
+def test_sums_of_a_point_do_not_depend_on_the_other_points():
+    rows, points = generate_rows(1000, 7), list(generate_points(7, 3))
+    together = build_split_rows(**rows).slices[0].evaluate_points(points)
+    for point, expected in zip(points, together, strict=True):
+        (actual,) = build_split_rows(**rows).slices[0].evaluate_points([point])
+        assert_array_equal(np.hstack(actual), np.hstack(expected))
