@@ -117,7 +117,7 @@ class _HandoverChecker:
             for contribution, part in zip(submission.contributions, submission.parts, strict=True):
                 indices = set(part.indices.tolist()) - self._answerable_splits[contribution.worker]
                 assert not indices, (
-                    f"{contribution.worker} answered for {indices} without a primary or speculative task task"
+                    f"{contribution.worker} answered for {indices} without a primary or speculative task"
                 )
 
     def check_allocations(self, allocations, is_open):

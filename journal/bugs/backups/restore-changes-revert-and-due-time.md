@@ -3,7 +3,7 @@
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
 **Symptom.** After a restore that skipped versions, a revert to the model in service saved no version, so it did not count as an
-operator's choice. The tester also read that a published due time fires again, which with changed settings could replace a revert,
+operator's choice. The independent review also read that a published due time fires again, which with changed settings could replace a revert,
 and that the override of a rejected rewrite of the snapshot in service could be refused as "requested later".
 
 **Cause.** The restore's copy was taken for an earlier, equal revert. The backup omitted a published due time, because equal settings give the same id.

@@ -10,5 +10,5 @@
 
 **Test.** `test_restore_republishes_each_model_up_to_the_minimum_version` in `tests/storage/test_backup.py`. Two of its cases expected the bug. A model that wrote none of the change found the new ones as strict.
 
-**Cost.** Such a restore adds a version above the backup's. The manual's formula for a further restore started from `N` alone, which a tester showed to reuse
+**Cost.** Such a restore adds a version above the backup's. The manual's formula for a further restore started from `N` alone, which an independent review showed to reuse
 that version, so it now starts from the larger of the two.

@@ -11,7 +11,7 @@ caused all four.
 | No replica started on a file system without hard links, with a bare `EPERM` | The mark is a hard link | The error and the manual name that requirement. Ignoring it would disable the check silently |
 
 **Failed attempt.** At first the copy compared without end. Each comparison appends to the log, so after 5,000 entries its own snapshot replaced the
-copy's index, and the intact disk looked old. With timeouts of 0.05 s, a second tester lost a confirmed write that way. The copy now stops after 300 comparisons,
+copy's index, and the intact disk looked old. With timeouts of 0.05 s, a second review lost a confirmed write that way. The copy now stops after 300 comparisons,
 which `test_unconfirmed_copy_stops_long_before_its_next_snapshot` shows.
 
 **Test.** In `tests/storage/consensus/test_database_transfer.py`: `test_lagging_member_accepts_a_copy_while_the_third_disk_is_full`,

@@ -7,7 +7,7 @@
 **Cause.** A restore rewinds the revision and the count, and `copy_entries` compared them across histories.
 
 **Fix.** A peer's copy counts only if its entries continue the local chain, or its head is on that chain. A peer that is behind counts only for a later change of a schedule,
-because a tester showed that a disk that had saved no version after the backup still won by its count.
+because an independent review showed that a disk that had saved no version after the backup still won by its count.
 
 **Test.** `test_schedules_are_adopted_only_from_the_same_history` in `tests/storage/test_repair.py`.
 

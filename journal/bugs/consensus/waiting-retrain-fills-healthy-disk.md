@@ -17,6 +17,6 @@ need one of them sends it again. A fix in the leader alone would have left a fol
 
 **Cost.** Two passes of the collector on each replica for each retried commit (not measured).
 
-**Open.** A further tester gave the two live replicas room for one record but not two. An upload is refused while the previous attempt's blobs are there,
+**Open.** A further review gave the two live replicas room for one record but not two. An upload is refused while the previous attempt's blobs are there,
 so each replica accepts every second attempt, and their phases need not agree. Freeing the space of a second record ends the wait.
 `test_retry_is_saved_once_both_live_disks_have_room_for_its_record` is the expected failure.

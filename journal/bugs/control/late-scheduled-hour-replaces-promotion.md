@@ -8,7 +8,7 @@ With the pattern `hour-%H`, the retrain of `hour-05` waited, a candidate of `hou
 **Fix.** It orders them by the schedule's cycle, as a request does, at the time when the republished retrain was submitted. A revert to
 the previous day's `hour-06` therefore keeps the waiting retrain.
 
-The tester also suspected that a waiting retrain outlasts a change from `%d-%m-%Y` to `%Y-%m-%d`. It did, in both directions. Two scheduled
+The independent review also suspected that a waiting retrain outlasts a change from `%d-%m-%Y` to `%Y-%m-%d`. It did, in both directions. Two scheduled
 retrains are now ordered by their submissions if the names of either wrap around.
 
 **Test.** `test_promotion_supersedes_only_the_scheduled_retrain_of_an_earlier_hour` and

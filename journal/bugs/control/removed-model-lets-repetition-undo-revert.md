@@ -12,10 +12,10 @@ added, so it does not try an id with the removed label.
 The record does not say whether the request or the other model reserved the column. A request that differs only by reserving fewer columns
 therefore needs `allow_older`, as it does [with a manifest](rewritten-manifest-lets-repetition-undo-revert.md).
 
-**Failed attempt.** The first fix compared modification times instead of ids. A further tester found that it refused a correction that deleted a file, and that a schedule still undid the revert.
+**Failed attempt.** The first fix compared modification times instead of ids. A further review found that it refused a correction that deleted a file, and that a schedule still undid the revert.
 
 **Open.** If the record is gone, after expiry or a restore, or its settings exceed 4,096 bytes, the removed label is unknown, and the repetition looks like any change of a setting.
-A third tester found two more cases, whose fix is not built. A due retrain whose window has lost a snapshot cannot compute the id, and compares settings that include the
+A third review found two more cases, whose fix is not built. A due retrain whose window has lost a snapshot cannot compute the id, and compares settings that include the
 implied columns, so adding a model has the same effect. An `--allow-older` rerun after a model was added overwrites the recorded columns.
 The refusal also calls the model replaced if a revert has returned to it.
 

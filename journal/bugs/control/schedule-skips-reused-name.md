@@ -7,7 +7,7 @@ had lost its marker, if the first publication had another form of name, or if re
 
 **Cause.** Discovery compared only the name, and only with `newest_snapshot`.
 
-**Failed attempt.** A snapshot was submitted if its marker and a data file were modified after it left service. A tester copied the root with `cp -r`, and the schedule
+**Failed attempt.** A snapshot was submitted if its marker and a data file were modified after it left service. An independent review copied the root with `cp -r`, and the schedule
 undid the revert. Modification times do not show that data is new.
 Skipping every name that had ever been in service then silently stopped a series whose numbers had restarted.
 

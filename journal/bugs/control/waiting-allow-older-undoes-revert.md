@@ -7,7 +7,7 @@
 **Cause.** A revert ends the repetitions of the replaced retrain, but a waiting one has no files to compare. Admission then took its `allow_older` for permission to undo the revert.
 
 **Fix.** A republication withdraws that permission from a waiting request, unless its snapshot is newer than all that have been in service. Corrected files still run,
-and a repetition after the revert gives the permission again. Testers found four gaps in the first version, which are closed: it also took the order of a
+and a repetition after the revert gives the permission again. Independent reviews found four gaps in the first version, which are closed: it also took the order of a
 wrapping name from a due retrain, a [delayed revert](delayed-revert-undoes-later-allow-older.md) could apply it, a repeated revert did not, and the search for expired records used the stored permission.
 
 **Test.** `test_waiting_allow_older_does_not_undo_a_later_revert` in `tests/nodes/coordinator/test_waiting_decisions.py`.

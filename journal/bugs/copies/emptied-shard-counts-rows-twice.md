@@ -10,7 +10,7 @@
 
 My first fix of the second row covered only deleted files. The moved ones then left the listing, its count was short, and the stale copies were added back.
 
-My first fix of the first row applied to every snapshot. A further tester showed that retention, which deletes an older hour's files before its marker,
+My first fix of the first row applied to every snapshot. A further review showed that retention, which deletes an older hour's files before its marker,
 then withdrew loaded rows and stalled a window. It now applies only to the newest snapshot, and only if the leader cannot list it.
 
 **Test.** `tests/nodes/worker/test_shard_listing.py`, and in `tests/nodes/coordinator/test_shard_files.py` `test_shard_that_loses_all_files_is_not_read_from_a_copy`
@@ -21,7 +21,7 @@ on its row count although another worker has it.
 
 ## Listings that are repeated, and disks with only the marker
 
-That tester also found these. Release 0.3.0 has both.
+That review also found these. Release 0.3.0 has both.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -35,13 +35,13 @@ fingerprints in every shard. Comparing the order in which the leader received th
 only every 5 s. A symmetric rule for disks with only the marker would let a standby block its primary while `rsync` fills it, since `_SUCCESS`
 sorts before `shard=0`.
 
-**Test.** `tests/nodes/coordinator/test_repeated_listings.py`, and `test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read`. The tester's four
+**Test.** `tests/nodes/coordinator/test_repeated_listings.py`, and `test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read`. The independent review's four
 variants on real processes now wait, and name the cause. Its script for retention still publishes.
 
 **Cost.** Without a root or a manifest, loaded rows no longer outlast a lost mount or retention if another shard of that snapshot was late. A standby
 does not replace a primary that has only the marker, until the marker is deleted before a retrain or the files arrive. `Inventory` has a new field.
 
-A further tester broke the first version three times.
+A further review broke the first version three times.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -9,7 +9,7 @@ a file that left the late shard was omitted, with coverage 1.
 **Fix.** Once a listing has gained a file, the next round closes only after every connected worker of each shard has listed its disk again. A worker echoes
 the number of the leader's request, so no clock is compared. This applies only to shards that no root, manifest or exact row count defines.
 
-My first version reacted only to new paths. A further tester merged the rows into an existing file, so a new version of a file now counts too.
+My first version reacted only to new paths. A further review merged the rows into an existing file, so a new version of a file now counts too.
 
 Two attempts to spare a frozen standby its 10 s were undone. Accepting any one worker of a shard let a lagging standby answer for its paused primary.
 Asking only the primary missed the move if it then died, and compared its new listing with the standby's old one.

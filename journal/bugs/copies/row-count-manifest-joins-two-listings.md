@@ -7,7 +7,7 @@ ones. The retrain failed with a row count that no disk had. Release 0.3.0 has th
 
 **Fix.** The complete listing is tried alone. Only if its rows contradict the manifest are the other holders' files added, and counted again.
 
-**Failed attempt.** Adding a holder's files only if it has all the listed ones. A tester showed that a lost file then failed the retrain although
+**Failed attempt.** Adding a holder's files only if it has all the listed ones. An independent review showed that a lost file then failed the retrain although
 a second worker had it, and that a copy made without deletions still did.
 
 **Test.** `test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders_earlier_files` and the test after it, in

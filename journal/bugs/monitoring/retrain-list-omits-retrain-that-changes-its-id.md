@@ -1,6 +1,6 @@
 # The list of retrains omitted one that was changing its id
 
-A model found it while rerunning a tester's random sequences of writes. The list had no unfinished retrain, although one was
+An independent review found it while rerunning another's random sequences of writes. The list had no unfinished retrain, although one was
 running. Its window had a damaged hour, so it continued under a new id.
 
 **Cause.** The list reads the ids, and then their records. If the retrain changed its id in between, the old record was dropped as

@@ -22,5 +22,5 @@ Random shifts from the second result on were rejected: they added 3 rounds to a 
 
 **Cost.** None in rounds or formats.
 
-**Still refused.** A table ends unconverged after 4 results above 1.1e-8. The tester's second table, which never converged with a scoring
+**Still refused.** A table ends unconverged after 4 results above 1.1e-8. The independent review's second table, which never converged with a scoring
 round, now does so after 15 rounds instead of 50.

@@ -11,7 +11,7 @@ and two rows of 40000008.
 
 **Cost.** None.
 
-**Open.** Scoring still refuses those two rows as floats, so the tester's script exits 1. The error names the column, and integers are accepted. Without that rule,
+**Open.** Scoring still refuses those two rows as floats, so the independent review's script exits 1. The error names the column, and integers are accepted. Without that rule,
 a float32 would silently score as unseen in a model of its CSV text, which is worse. The test's second case is an expected failure.
 
 **Closed** for new models by [category types](../../decisions/category-types.md), which also lists what remains.

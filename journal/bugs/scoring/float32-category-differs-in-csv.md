@@ -18,7 +18,7 @@ notation, and [none of exact ids](float32-file-merges-integer-ids.md). The profi
 | 123456790 | The float 123456792 | An error, and NaN in the exports, if every category of the column may be a float32's text. Otherwise unseen |
 | 123456790 | 123456792 as an integer or text | Unseen |
 
-**Tests.** `tests/model/test_float32_categories.py`, with `Model`, `predict` and both exports. The tester's script passes with and
+**Tests.** `tests/model/test_float32_categories.py`, with `Model`, `predict` and both exports. The independent review's script passes with and
 without `--control`.
 
 **Cost.** The model format is unchanged, with at most one more alias for each category. `SplitProfile` gains `float32_spellings`. In a column that

@@ -15,7 +15,7 @@ not NaN, in 27,390 cells.
 **Test.** `test_decimal_element_has_an_alias_if_its_float32_has_15_digits` in `tests/model/test_inexact_types.py`.
 
 **Cost.** If the decimal 4096.18994140625 is rare or unseen, a new model gives it the category of 4096.19. That [was already so](float64-values-share-a-float32-text.md)
-for each category that is cast correctly. At a scale of 20, so it does for a trained 0.800000011920929 beside 0.8, which scored as unseen before. A tester found that in 1 of
+for each category that is cast correctly. At a scale of 20, so it does for a trained 0.800000011920929 beside 0.8, which scored as unseen before. An independent review found that in 1 of
 12,261 sampled pairs, and in none at scales 7 to 18. `test_decimal_alias_does_not_take_another_category` is an expected failure.
 
 **Open.** From 131,072 to 1,000,000, 3,282 of 6,892 sampled miscast prices have no alias, which is 7% of those prices. The limit of 6 digits is a substitute for the

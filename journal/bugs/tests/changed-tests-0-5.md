@@ -1,6 +1,6 @@
 # Fault tests that changed in release 0.5.0
 
-A reviewer who wrote none of the changes compared the fault tests, their checkers and the acceptance rules with those of f22f192.
+A model that wrote none of the changes compared the fault tests, their checkers and the acceptance rules with those of f22f192.
 
 | Change | Verdict | Repair |
 |---|---|---|

@@ -134,7 +134,7 @@ The second model also judged two scripts that were written against 0.3.0.
 
 ## A request after the removal of a bad hour
 
-The fourth model judged [a tester's script](../control/request-ignored-after-bad-hour-is-removed.md) that reverts to hour 2, deletes hour 3, and expects
+The fourth model judged [an independent review's script](../control/request-ignored-after-bad-hour-is-removed.md) that reverts to hour 2, deletes hour 3, and expects
 a request for hour 4 to be published. It gets a 409, so the script exits 1.
 
 **The refusal is right, and the script's expectation is outdated.** [The argument](../validation/retention-lets-repetition-undo-revert.md) holds. Retention that keeps the

@@ -1,6 +1,6 @@
 # The other tests that release 0.5.0 deleted
 
-A reviewer who wrote none of the changes listed the 285 test functions of f22f192 whose names no longer exist. Most are in the tables of
+A model that wrote none of the changes listed the 285 test functions of f22f192 whose names no longer exist. Most are in the tables of
 [the queue](control-test-successors.md), [the schedule](schedule-test-successors.md), [the importer](../../decisions/state-importer.md) and
 [the gate's inputs](../../decisions/gate-inputs-in-entries.md). Whole files are covered by [registrations](../../decisions/shard-registrations.md#tests), [patterns](../../decisions/snapshot-patterns.md),
 [category types](../../decisions/category-types.md#tests) and [documents](../../decisions/documents-under-the-head.md). These had no entry. Names omit `test_`.

@@ -8,7 +8,7 @@ had a coverage of 100%, but still skipped `hour-0`.
 **Cause.** The follow-up copies the partial retrain's input, including the verdicts that hold only because rows were missing.
 
 **Failed attempt.** The follow-up started without those verdicts. One that skips the snapshot again then changes its id and returns to it, so the search for the
-deadline and the probe had to change too. A tester found three new bugs, of which the first is worse than this one, so it was undone:
+deadline and the probe had to change too. An independent review found three new bugs, of which the first is worse than this one, so it was undone:
 
 - A repeated request followed the leftover alias, and published a coverage of 97.12% over one of 99.04%.
 - The probe measured the short window, but the long one ran, and was still delayed at 75% after 200 s.

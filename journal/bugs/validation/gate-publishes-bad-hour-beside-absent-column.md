@@ -7,7 +7,7 @@ lacked a column with a mean of 15 and 90% of its clicks, and was published, 41% 
 
 **Fix.** The models then cannot be compared, and the retrain is rejected.
 
-**Failed attempt.** Replacing the column by its stored mean still predicts too few clicks if it was strong. A further tester got a model published that was 71% worse.
+**Failed attempt.** Replacing the column by its stored mean still predicts too few clicks if it was strong. A further review got a model published that was 71% worse.
 
 **Test.** `tests/validation/test_absent_column.py`.
 

@@ -22,7 +22,7 @@ figure of the gate is unchanged.
 | Only categorical columns, with interactions or deterministic labels | 147 | 0 | 0 | 0 |
 | Categorical labels that become deterministic | 21 | 0 | 6 | 6 |
 
-None of 138 hours of `ordinary_traffic.py` was rejected, and the tester's 68 fault scenarios on a cluster had the same outcomes as before.
+None of 138 hours of `ordinary_traffic.py` was rejected, and the independent review's 68 fault scenarios on a cluster had the same outcomes as before.
 
 **Failed attempts.**
 

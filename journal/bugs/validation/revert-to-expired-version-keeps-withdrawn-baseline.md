@@ -9,14 +9,14 @@ change of label and started without any baseline. The columns' units were always
 **Fix.** The units are kept if they have never changed. If they have, or the labels differ, the baseline counts as lost: each retrain is rejected
 with that reason until one is overridden.
 
-That tester then showed that an overridden rewrite of the reverted hour itself stayed accepted, because snapshots were withdrawn by the order of their names.
+That review then showed that an overridden rewrite of the reverted hour itself stayed accepted, because snapshots were withdrawn by the order of their names.
 A second rule on names failed too, so they are now [withdrawn by version](expired-revert-loses-baseline-of-unordered-names.md).
 
 **Rejected.** Keeping every published checkpoint would make the history's size unbounded. The stored history of units does not say at which
 snapshot they changed.
 
 **Test.** `test_revert_to_an_expired_version_does_not_judge_by_a_mistake` in `tests/storage/test_gate_commands.py`. The next test is an expected
-failure for the healthy hour, for which the tester's script also still exits 1.
+failure for the healthy hour, for which the independent review's script also still exits 1.
 
 **Cost.** One override, in a revert to a model that left service over `record_retention_hours` ago.
 

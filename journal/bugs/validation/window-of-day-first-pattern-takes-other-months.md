@@ -5,7 +5,7 @@
 **Cause.** A window orders names by their numbers, and does not know the schedule's pattern.
 
 **Fix.** A schedule with a window above 1 submits nothing if its pattern has the year, and a field before a longer one. `status` gives the cause and the remedies.
-The check is in the schedule, not in the configuration, so that a replica with such a file still starts and serves. The tester's script awaits a published model,
+The check is in the schedule, not in the configuration, so that a replica with such a file still starts and serves. The independent review's script awaits a published model,
 so it was rerun with a check of `status` instead.
 
 **Rejected.** Ordering a window by the pattern would make a request's id depend on the schedule, and [another order of names](../control/corrected-older-hour-replaces-newer.md) has caused worse bugs.

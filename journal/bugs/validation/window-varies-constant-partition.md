@@ -7,7 +7,7 @@ Their sampling rates, file counts and unreadable directories also change the win
 
 **Cause.** Every number of a name counts as time. A name alone does not tell an id from a counter.
 
-**Failed attempt.** The partitions that the schedule's pattern keeps constant were kept constant in that model's windows. A tester broke that in three ways, so it was undone:
+**Failed attempt.** The partitions that the schedule's pattern keeps constant were kept constant in that model's windows. An independent review broke that in three ways, so it was undone:
 
 - A pause has no pattern, so the window changed, and a repeated request undid a revert.
 - A window that was not full listed every other advertiser: 53 s and 1,913 requests for 30 advertisers and 30 days at 20 ms, against 2.3 s and 79. With 200 it never started.

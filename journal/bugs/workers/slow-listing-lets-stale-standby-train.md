@@ -18,6 +18,6 @@ stop every hour.
 The test after that one, in `tests/nodes/coordinator/test_standby_verification.py`, is the expected failure for a dead primary.
 
 **Cost.** Without a root or a manifest's hashes, a hung listing delays a retrain by 120 s instead of 10 s, if a standby or a pool could replace that worker.
-A tester measured that in every hour while one disk of a pool hangs. Remembering the timeout would hide a disk that has since become merely slow.
+An independent review measured that in every hour while one disk of a pool hangs. Remembering the timeout would hide a disk that has since become merely slow.
 
 **Closed** by [shard registrations](../../decisions/shard-registrations.md): a standby no longer defines a shard, whatever its primary does.

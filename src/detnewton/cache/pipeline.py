@@ -91,9 +91,7 @@ _HEADROOM_SHARE = 0.5
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
-"""The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed speculative
-tasks.
-"""
+"""The reserve is the part of the limit that keeps no rows. It serves read buffers and streamed speculative tasks."""
 _MAX_LOADING_SHARE = 1 / 5
 """Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
 _MAX_RETAINED_SHARE = 3 / 4
@@ -545,7 +543,7 @@ class SplitPipeline:
             split.allocation.on_change()
 
     def _trim_speculative_task(self, split: PipelineSplit) -> None:
-        """A speculative task is kept whole or not at all."""
+        """A speculative task's split is kept whole or not at all."""
         if split.is_streamed_speculative_task and (
             not split.finished_chunks <= split.cached.chunks.keys()
             or self._count_allocated_bytes() > self._row_capacity

@@ -139,9 +139,7 @@ class PipelineSplit:
 
     @property
     def is_streamed_speculative_task(self) -> bool:
-        """Beside summaries, a speculative task gets memory as a primary does, or else it would be read in each
-        round.
-        """
+        """With summaries, a speculative task gets memory as a primary does. Otherwise each round would read it."""
         return self.source.is_speculative and self.allocation.get_anchor is None
 
     def report_full_memory(self) -> None:

@@ -12,7 +12,7 @@ from detnewton.optimizer.task import Contribution, ContributionLayout, RoundTask
 from detnewton.training.retrain.messages import Part, RejectionReason, RoundRequest, RoundTag, Submission
 
 _MAX_PENDING_ID_BYTES = 512 << 20
-"""Beyond this size, the id sums of the counted parts are added up, and a further speculative task counts at once."""
+"""Beyond this size, the id sums of the counted parts are added up, and a further speculative part counts at once."""
 
 Claim = tuple[str, float]
 """By the leader's own account: the site of a part's worker, and the training weight of its splits."""
@@ -72,7 +72,7 @@ class Collector:
     def select_parts(self) -> tuple[list[Response], dict[str, np.ndarray]]:
         """Close the request.
 
-        Return every primary part, one speculative task for each split that they lack, and Hessian sums.
+        Return every primary part, one speculative part for each split that they lack, and Hessian sums.
         """
         self.is_closed, responses = True, list(self._primary_parts)
         for response, submission in self._speculative_tasks:

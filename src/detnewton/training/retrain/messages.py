@@ -151,7 +151,7 @@ class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     """One part from a worker, or a batch from a relay.
 
     Without `hessian` or `id_sums`, each part is accepted or rejected by itself. Otherwise the submission is atomic, and
-    is one speculative task or primary parts of one site: if one is rejected, the others are rejected as
+    is one speculative part or primary parts of one site: if one is rejected, the others are rejected as
     OVERLAPPING_SUM, and may be summed and sent again.
     """
 
@@ -178,7 +178,7 @@ class RejectionReason(enum.StrEnum):
     WRONG_REQUEST = "wrong_request"
     ROUND_CLOSED = "round_closed"
     DUPLICATE_SHARD = "duplicate_shard"
-    """It is a speculative task of a split that an accepted part covers."""
+    """It answers a speculative task for a split that an accepted part covers."""
     DUPLICATE_WORKER = "duplicate_worker"
     """The part has been accepted before."""
     OVERLAPPING_SUM = "overlapping_sum"

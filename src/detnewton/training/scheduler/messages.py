@@ -68,7 +68,7 @@ class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stalled_paths: list[str] = []
     """Those of `errors` whose read has not failed, and may still return."""
     sequential_files: dict[str, str] = {}
-    """By path: the sequential fingerprints, for a fingerprint source that has such."""
+    """By path: the sequential fingerprints, if the fingerprint source states that kind."""
     footers: dict[str, str] = {}
     """By path: the last region of the block list, for those of `Inventory.schema_paths` that are not in `files`."""
 

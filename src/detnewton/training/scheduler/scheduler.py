@@ -90,7 +90,7 @@ class Scheduler:
         self._first_failure_times: dict[int, float] = {}
         """By packed split."""
         self._speculative_holders: dict[int, Worker] = {}
-        """By split: the first worker that delivered a speculative task of it and kept its rows."""
+        """By split: the first worker that answered a speculative task for it and kept its rows."""
         self._balance_time = -math.inf
         self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
@@ -458,7 +458,7 @@ class Scheduler:
         self._add_primaries(successor, [index], now)
 
     def _record_blocked_speculative_tasks(self, worker: Worker) -> None:
-        """A worker also stalls if its finished speculative tasks are delayed in transit, which says nothing about the
+        """A worker also stalls if the parts of its speculative tasks are delayed in transit, which says nothing about the
         files.
         """
         if (
@@ -578,8 +578,8 @@ class Scheduler:
     ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
-        A primary that is only a little late, for example by streaming, gets speculative tasks only of its unfinished
-        splits. A worker that cannot keep a split backs it up only for a slow or unresponsive primary.
+        A primary that is only a little late, for example by streaming, causes speculative tasks only for its unfinished
+        splits. A worker that cannot keep a split gets such a task only if the primary is slow or unresponsive.
         """
         if primary.recalls and primary.is_responsive:
             return  # Its next report releases splits, and idle workers can then take more without a second read.
