@@ -458,9 +458,7 @@ class Scheduler:
         self._add_primaries(successor, [index], now)
 
     def _record_blocked_speculative_tasks(self, worker: Worker) -> None:
-        """A worker also stalls if the parts of its speculative tasks are delayed in transit, which says nothing about the
-        files.
-        """
+        """A worker also stalls if its speculative parts are delayed in transit, which says nothing about the files."""
         if (
             sum(map(self._queue.byte_counts.__getitem__, worker.speculative_tasks))
             - worker.completed_speculative_byte_count
