@@ -58,6 +58,8 @@ class Scheduler:
     ) -> None:
         """`compute_expected_digest` returns `Task.fingerprint_digest` for a worker, an age and a split."""
         self._compute_expected_digest = compute_expected_digest
+        self._unlisted_digests: dict[int, int] = {}
+        """By split that the leader has not listed. Its expected fingerprints are the table's, so they never change."""
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers, site_readers)
@@ -90,7 +92,7 @@ class Scheduler:
         self._first_failure_times: dict[int, float] = {}
         """By packed split."""
         self._speculative_holders: dict[int, Worker] = {}
-        """By split: the first worker that delivered a speculative task of it and kept its rows."""
+        """By split: the first worker that answered a speculative task for it and kept its rows."""
         self._balance_time = -math.inf
         self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
@@ -351,10 +353,16 @@ class Scheduler:
         ages = table.split_ages[indices].tolist()
         has_copies = [file_inventory.files is not None for file_inventory in worker.file_inventories]
         digests = [
-            self._compute_expected_digest(worker, age, table.get_split(index)) if has_copies[age] else 0
+            self._unlisted_digests.get(index) or self._compute_digest(worker, age, index) if has_copies[age] else 0
             for index, age in zip(attempts, ages, strict=True)
         ]
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits, digests))
+
+    def _compute_digest(self, worker: Worker, age: int, index: int) -> int:
+        digest = self._compute_expected_digest(worker, age, self.table.get_split(index))
+        if not self.table.shards[self.table.shard_indices[index]].is_listed:
+            self._unlisted_digests[index] = digest
+        return digest
 
     def _update_capacities(self) -> None:
         capacity = sum(w.memory_capacity for w in self.workers.values() if w.is_usable and not w.is_leaving)
@@ -458,9 +466,7 @@ class Scheduler:
         self._add_primaries(successor, [index], now)
 
     def _record_blocked_speculative_tasks(self, worker: Worker) -> None:
-        """A worker also stalls if its finished speculative tasks are delayed in transit, which says nothing about the
-        files.
-        """
+        """A worker also stalls if its speculative parts are delayed in transit, which says nothing about the files."""
         if (
             sum(map(self._queue.byte_counts.__getitem__, worker.speculative_tasks))
             - worker.completed_speculative_byte_count
@@ -526,7 +532,9 @@ class Scheduler:
                 recipients[index] = worker
                 if worker in outstanding:
                     outstanding[worker] += self._queue.byte_counts[index]
-        for index, worker in (recipients | self._queue.deal_splits(outstanding, limit)).items():
+        recipients |= self._queue.deal_splits(outstanding, limit)
+        self.table.get_keys(list(recipients))  # It computes them together.
+        for index, worker in recipients.items():
             self._record_placement(self._placement.primaries, index, worker)
             dealt[worker].append(index)
             if index in worker.speculative_tasks:
@@ -578,8 +586,8 @@ class Scheduler:
     ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
-        A primary that is only a little late, for example by streaming, gets speculative tasks only of its unfinished
-        splits. A worker that cannot keep a split backs it up only for a slow or unresponsive primary.
+        A primary that is only a little late, for example by streaming, causes speculative tasks only for its unfinished
+        splits. A worker that cannot keep a split gets such a task only if the primary is slow or unresponsive.
         """
         if primary.recalls and primary.is_responsive:
             return  # Its next report releases splits, and idle workers can then take more without a second read.
