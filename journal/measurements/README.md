@@ -7,6 +7,7 @@
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)
 - [The baseline commit](baseline.md)
+- [Release 0.5.0 on the idle machine](idle-machine-0.5.md)
 - [Figures of earlier releases and commits](earlier-releases.md)
 - [Two billion rows on 800 machines](full-scale-run.md)
 - [One read of 2 billion rows on 120 machines](single-read-on-120-machines.md)

@@ -287,3 +287,18 @@ The added time excludes the workers' loading and rounds.
 Busy, with every node and reader on the same 4 cores. In four runs of `python -m benchmarks.many_readers`, 10,000 readers had a new model
 after 0.75 to 1.7 s at the 99th percentile, against a target of 1 s, and changed the median retrain by -4% to +12%. When a follower was killed,
 its readers took up to 35 s to reconnect ([details](../decisions/many-readers.md)).
+
+`benchmarks.tables --rows 12000000` on 4 busy cores, and `benchmarks.single_read` on a busy machine:
+
+| Case | Parquet | Delta Lake | Iceberg |
+|---|---|---|---|
+| `train` | 6.0 s (5.5 to 6.4) | 6.3 s (5.3 to 6.4) | 7.0 s (6.0 to 7.3) |
+
+| Case | Target | Measured |
+|---|---|---|
+| 64M shuffled rows on 10 workers: cold; warm | 2.15; 1.15 reads | 1.06, 1.00, 1.06; 1.06, 1.03, 1.05 |
+| 32M shuffled rows on 4 workers | the same | 1.98; 1.00 |
+| 32M rows in regional, Zipf-sized files on 3 or 4 workers, warm | 1.15 reads | **2.0 to 2.2** |
+| 64M rows, SIGKILL to one of 10 workers late in the load | 1.3x the time | 1.14x, 1.18x, 1.15x |
+| The same, SIGTERM to five with 10 s of notice | 1.5x | **3.4x, 2.0x, 3.8x** |
+| A 24-hour window of 58M rows on 4 workers: hours read before a publication | 1.3 | 1.16, 1.20, 1.18; then 23 between retrains |
