@@ -4,6 +4,7 @@
 - [The queue and backups on 24 and 200 machines](scheduler-on-real-machines.md)
 - [The queue and backups on 800 machines](eight-hundred-machines.md)
 - [Release 0.5.0 on 864 workers, and under power losses](full-size-0.5.md)
+- [Installations and upgrades of release 0.5.0](release-check-0.5.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)
 - [The baseline commit](baseline.md)
