@@ -44,5 +44,5 @@ verdicts and the gate's baseline to be recomputed against the new model in servi
 
 ## Duplication
 
-Of 86 pairs of similar passages that were added since 0.4.0, those in `src/` with identical text are import lists, fields of structs, and
+Of 86 pairs of similar passages that were added since `62d8ec14`, those in `src/` with identical text are import lists, fields of structs, and
 kernel signatures. The rest only have the same shape. None was changed.
