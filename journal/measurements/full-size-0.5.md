@@ -55,12 +55,13 @@ Seconds from the POST, for the median worker. The last column has the old commit
 | Duration of round 1 | 6.8 to 7.9 | 9.2 to 11.2 | 5.4 to 6.0 |
 | Duration of rounds 2 and 3 | 2.4 to 3.2, and 1.3 to 1.6 | | 2.0 to 2.5, and 1.0 to 1.3 |
 
-- **The plan takes 4 s, against 1.2 s on 800 machines before.** Workers preload only 6 files or so, and then idle. The leader held the GIL
+- **The plan takes 4 s, against 1.2 s on 800 machines before.** Workers preload only 30% of their share meanwhile. The leader held the GIL
   for 9.3 s around the last hour. Of that, verdicts on copies took 1.2 s, parts 0.9 s, the plan and allocations 1.3 s, and the manifest of
-  17 MB 0.4 s. No function dominates, and each file's verdict is a Python object. Verdicts as arrays, or a plan in each relay, would be the next step.
-- **A failover costs about 10 s, against 4 s before.** The successor is elected within 1 s of the freeze's report, and then repeats that
-  planning. In three hours it also repeated the gradient round, because "the files have changed": the killed workers had returned with 1 to 10
-  files that round 1 lacked. The slower plan is what moved the failover past their return.
+  17 MB 0.4 s. No function dominates, and each file's verdict is a Python object. Verdicts as arrays, or a plan in each relay, would be the next step;
+  preloading more would hide part of it. None of these was tried.
+- **A failover costs 8 to 12 s, against 4 s before.** The successor is elected after 1.6 s, and then repeats that
+  planning and the round. In three hours it also repeated the gradient round, because "the files have changed": the killed workers had returned with 1 to 10
+  files that round 1 lacked.
 - **The slowest worker takes twice the median's time in every round,** as before.
 
 ### The check overloaded the replicas
@@ -68,6 +69,9 @@ Seconds from the POST, for the median worker. The last column has the old commit
 All 864 `gradients` programs listed the versions and read 12 models at once. Each listing read every entry, of up to 80 KB, by itself. Most
 programs gave up after 90 s, and the leader was evicted from etcd for not answering. It rejoined 9 s later, and nothing was lost.
 The check was repeated with the models that the client had read after each retrain.
+
+Concurrent requests for one page of versions now share its reads. On three cores of one machine, 864 simultaneous listings of 72 versions took
+36.9 and 47.6 s before, and 1.8 and 2.1 s afterwards. That was not repeated on separate machines, and requests for different pages share nothing.
 
 ## Eight workers
 
@@ -113,3 +117,20 @@ fsynced: a control file of 100,000 unsynced bytes was empty afterwards on each r
 
 The 100 machines with id columns: `benchmarks.id_cluster` runs only on one machine, and `benchmarks/deployment` neither generates nor checks ids.
 The 24-hour window was not measured again.
+
+## After the run
+
+`python -m benchmarks.leader_scale --layout file-shards --hashes --files 21600 --workers 864 --file-megabytes 148` reproduces the plan's cost on one machine.
+These changes were not run on separate machines. The gains are from profiles of three retrains, in seconds of the leader's CPU time.
+
+| Change | Before | After |
+|---|---|---|
+| A shard whose copies all have the manifest's sizes skips the general verification | 0.94 | 0.43 |
+| A new plan is not compared with the verifications that it was built from | 0.16 | 0 |
+| The keys of dealt splits are computed together | 0.17 | under 0.08 |
+| The digest of an unlisted split is computed once, not for each allocation | 0.38 | not profiled |
+| A report revisits only the shards that it names | Light workers send none; real ones name their schema's file | |
+| A possessive pattern for the manifest's block lists | 0.19 | No visible gain; reverted |
+
+Alternately, on a machine whose load rose from 13 to 73, the POST to the first request took 2.68, 3.15 and 3.70 s before, and 2.83, 2.39 and 3.30 s after.
+That is about 0.4 s of the 5 s that were lost, and within the noise. What remains is spread over the manifest (0.5 s), the table (0.3 s) and the first deal (0.3 s).

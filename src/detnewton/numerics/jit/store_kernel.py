@@ -12,8 +12,8 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Stat
 
 _MAX_INT64 = 2**63 - 1
 _FLOAT32_MAX_INTEGER = 2.0**24
-_NO_SUMS = 0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0)
 _PREFETCH_COLUMN_COUNT = 4
+_NO_SUMS = 0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0)
 
 
 @compile_kernel()
