@@ -23,9 +23,10 @@ def assert_converged(comparisons):
         raise NoConvergenceError(failures[0].description)
 
 
-def list_seeds(seed_count, failure_reasons):
+def list_seeds(seed_count, failure_reasons, marginal_seeds=()):
+    """Whether one of `marginal_seeds` converges depends on the processor's rounding."""
     marks = {
-        seed: pytest.mark.xfail(reason=reason, raises=NoConvergenceError, strict=True)
+        seed: pytest.mark.xfail(reason=reason, raises=NoConvergenceError, strict=seed not in marginal_seeds)
         for seed, reason in failure_reasons.items()
     }
     return [pytest.param(seed, marks=marks.get(seed, ())) for seed in range(seed_count)]
@@ -54,12 +55,13 @@ def test_summaries_of_every_split_give_the_plain_solvers_optimum(seed):
 
 LASSO_FAILURES = {
     0: "the optimum has terms of 2e10, which float64 scoring changes by 1e-7",
+    7: "with an offset of 1.7e18, few roundings of the optimum score within 1e-8",
     15: "the signal is a difference of 20 between timestamps that span 3e13",
     20: "two columns hold 2**63 in one row, and must cancel there",
 }
 
 
-@pytest.mark.parametrize("seed", list_seeds(len(TAGS) + 2, LASSO_FAILURES))
+@pytest.mark.parametrize("seed", list_seeds(len(TAGS) + 2, LASSO_FAILURES, marginal_seeds={7}))
 def test_the_plain_solver_cannot_improve_a_converged_lasso(seed):
     assert_converged(compare_lasso(generate_problem(seed), 1e-3))
 

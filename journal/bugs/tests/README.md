@@ -11,3 +11,4 @@
 - [A request during a rewrite was lost, and long cycles of names had no time](request-during-rewrite.md)
 - [The other tests that release 0.5.0 deleted](other-test-successors.md)
 - [Two hangs under load](hangs-under-load.md)
+- [A lasso problem converged by chance](lasso-seed-depends-on-rounding.md)

@@ -18,8 +18,6 @@ from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_
 LANE_COUNT = 16 if binding.get_host_cpu_features().get("avx512f") else 8
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT // 2)
-_PARTIAL_SUMS = ir.VectorType(ir.DoubleType(), 4)
-"""Of a gradient's entry. Their count is fixed, so that its rounding is the same on every processor."""
 _FLAGS = ("contract",)
 
 
@@ -89,7 +87,7 @@ def add_group_margins(
             for p in range(count.literal_value)
         ]
         with cgutils.for_range_slice(builder, zero, tile.width, zero.type(_DOUBLES.count)) as (row, _):
-            cells = _load_group(builder, tile, column, row, values[6], _DOUBLES.count)
+            cells = _load_group(builder, tile, column, row, values[6])
             for p, point in enumerate(coefficients):
                 total = margins.load_vector(zero, p, row, 0, _DOUBLES)
                 for coefficient, vector in zip(point, cells, strict=True):
@@ -110,10 +108,10 @@ def add_group_products(
         column, index, zero = values[1], values[3], values[1].type(0)
 
         def load_operands(row: Any) -> tuple[list[Any], list[Any]]:
-            left = [residuals.load_vector(zero, p, row, 0, _PARTIAL_SUMS) for p in range(count.literal_value)]
-            return left, _load_group(builder, tile, column, row, values[6], _PARTIAL_SUMS.count)
+            left = [residuals.load_vector(zero, p, row, 0, _DOUBLES) for p in range(count.literal_value)]
+            return left, _load_group(builder, tile, column, row, values[6])
 
-        totals = _sum_outer_products(builder, tile.width, _PARTIAL_SUMS.count, load_operands)
+        totals = _sum_outer_products(builder, tile.width, _DOUBLES.count, load_operands)
         for p in range(count.literal_value):
             group = totals[p * COLUMN_GROUP_SIZE : (p + 1) * COLUMN_GROUP_SIZE]
             sums.add_vector(zero, p, index, 0, _sum_lanes(builder, group))
@@ -121,12 +119,10 @@ def add_group_products(
     return types.void(tile, types.int64, sums, types.int64, residuals, count, types.int64), generate
 
 
-def _load_group(
-    builder: Any, tile: "_Matrix", column: Any, row: Any, prefetched_address: Any, row_count: int
-) -> list[Any]:
-    """Return a float64 vector of `row_count` cells for each column of a group."""
+def _load_group(builder: Any, tile: "_Matrix", column: Any, row: Any, prefetched_address: Any) -> list[Any]:
+    """Return a float64 vector of each column of a group."""
     emit_prefetch(builder, builder.add(prefetched_address, builder.mul(row, row.type(2 * COLUMN_GROUP_SIZE))))
-    cell_type = ir.VectorType(ir.FloatType(), row_count)
+    cell_type = ir.VectorType(ir.FloatType(), _DOUBLES.count)
     return [widen_floats(builder, tile.load_vector(column, a, row, 0, cell_type)) for a in range(COLUMN_GROUP_SIZE)]
 
 
