@@ -37,6 +37,7 @@
 ## Kernels and loading
 
 - [The gradient pass and the memory layout](gradient-kernel.md)
+- [A full-size worker's CPU time, against `74d3306`](dense-worker-profile.md)
 - [A fused kernel for the float32 Hessian](hessian-kernel.md)
 - [Compiling the kernels: Numba, with a cache of the machine code](kernel-compilation.md)
 - [Storing any column in float32](storage-precision.md)

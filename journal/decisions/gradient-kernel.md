@@ -1,5 +1,7 @@
 # The gradient pass and the memory layout
 
+[dense-worker-profile.md](dense-worker-profile.md) returned the two inner loops to explicit vectors.
+
 **Problem.** Each round reads the whole shard, 4 GB at full size, so the limit is memory bandwidth. The target was 60%
 of it, with float64 arithmetic, for one or two points and sometimes six.
 
