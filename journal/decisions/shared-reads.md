@@ -26,3 +26,16 @@ A worker's profile had 20% in Hessians, 18% in each view's column moments, 17% i
 | Publishing the first model's chunk before the other views are built | Not built. It would remove the 9% from that model's path, which is as long as the decoding |
 
 Beyond memory, eight models divide the memory for summaries. With 19,000 rows in memory for each feature and model, they took 4.4 reads warm, and one model 1.03.
+
+## Priority beyond memory
+
+With 72M x 20 rows, the first of eight models took 297 s cold, against 37 s alone. A shared chunk's memory is free only once every member has summarized it,
+so that model ran at the pace of all eight. A load that makes summaries now serves no lower priority. One run each, side by side, with 8M x 20 on 2 workers of 130 MB:
+
+| Warm hour | First model, s | Last model, s | Reads |
+|---|---|---|---|
+| One model | 10.2 | | 1.00 |
+| Eight, all sharing | 42.2 | 79.0 | 3.56 |
+| Eight, the first reading by itself. Chosen | 19.1 | 76.9 | 4.35 |
+
+The cold hour was alike. The further read costs the others no time here, because their summaries bound it. Equal priorities still share one read.

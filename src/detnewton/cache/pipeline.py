@@ -594,6 +594,9 @@ class SplitPipeline:
         for allocation in self._allocations.values():
             if allocation is split.allocation or not (self._has_matrix_memory(allocation) and allocation.columns):
                 continue
+            # A shared chunk's memory is free only once every member has summarized it.
+            if split.allocation.get_anchor and allocation.priority < split.allocation.priority:
+                continue
             if allocation in siblings:
                 is_needed = self._owners[cached := siblings[allocation]].needs_load()
             elif is_needed := allocation.is_open and source.snapshot in allocation.snapshots and not first.summary:
