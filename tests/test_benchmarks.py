@@ -78,7 +78,18 @@ ARGUMENTS = {
 """By module. Text after a colon distinguishes further runs."""
 CHILD_PROGRAMS = {"id_peer_fits": "id_peers", "peer_fits": "peers", "elastic_net_fits": "elastic_net"}
 """With the benchmark that starts each."""
-DEPLOYMENT_PROGRAMS = ["faults", "gradients", "hashes", "machine", "nodes", "prepare", "report", "retrains", "versions"]
+DEPLOYMENT_PROGRAMS = [
+    "faults",
+    "gradients",
+    "hashes",
+    "id_gaps",
+    "machine",
+    "nodes",
+    "prepare",
+    "report",
+    "retrains",
+    "versions",
+]
 SPARK_PROGRAMS = ["spark_job", "spark_output"]
 
 

@@ -16,6 +16,7 @@ from benchmarks.deployment.plan import load_plan, parse_snapshot_name
 
 FAULT_ROUND = 2
 LAST_ROUND = 3
+RACK_LOSS_ROUND = 5
 OUTAGE_SECONDS = 18
 LONG_OUTAGE_SECONDS = 70
 CPU_SHARE = 0.05
@@ -35,6 +36,8 @@ def list_victims(plan, snapshot, fault):
     if fault == "six-frozen":
         first = generator.randrange(len(group := generator.choice(groups)))
         return (2 * group)[first : first + 6]
+    if fault == "rack-lost":
+        return [host for host, rack in plan.assign_racks(parse_snapshot_name(snapshot)[0]).items() if rack == 0]
     if fault == "unusual-slow":
         return plan.list_unusual_hosts(parse_snapshot_name(snapshot)[0])
     if fault == "leader-frozen":
@@ -76,6 +79,7 @@ class FaultInjector:
         return {
             ("request", 1): {"six-frozen": lambda: self._freeze_role(role, LONG_OUTAGE_SECONDS)},
             ("request", LAST_ROUND): {"killed-late": self._kill_workers},
+            ("request", RACK_LOSS_ROUND): {"rack-lost": lambda: self._machine.kill_nodes(["workers"])},
             ("traffic", FAULT_ROUND): {"relay-frozen": lambda: self._freeze_role(role, OUTAGE_SECONDS / 2)},
             ("round saved", FAULT_ROUND - 1): {"leader-frozen": lambda: self._freeze_role(role, OUTAGE_SECONDS / 2)},
         }.get((kind, round_number), {})

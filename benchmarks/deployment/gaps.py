@@ -1,4 +1,4 @@
-"""The gap of a published model on the rows that it declares, from the sums that `gradients` logged."""
+"""The gap of a published model on the rows that it declares, from the sums that `gradients` or `id_gaps` logged."""
 
 import base64
 from collections import defaultdict
@@ -11,8 +11,8 @@ from benchmarks.verification import estimate_gap
 
 
 class GapChecker:
-    def __init__(self, plan, sum_events, hessian_events):
-        self._plan = plan
+    def __init__(self, plan, sum_events, hessian_events, id_gap_events):
+        self._plan, self._id_gaps = plan, {event["version"]: event["gap"] for event in id_gap_events}
         self._sums, self._hessian_events = defaultdict(dict), defaultdict(dict)
         """Both by version and host."""
         for event in sum_events:
@@ -23,6 +23,8 @@ class GapChecker:
 
     def compute_gap(self, model):
         """Return None unless the collected sums have the share of the window's rows that the model declares."""
+        if model.get("ids"):
+            return self._id_gaps.get(model["version"])
         parts, hessian_events = list(self._sums[model["version"]].values()), self._hessian_events[model["version"]]
         if not parts or len(hessian_events) != len(parts):
             return None

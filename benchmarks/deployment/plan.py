@@ -44,6 +44,11 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
     unusual_share: float = 0.0
     """Of the worker machines: their rows come from a further region, with its own features and click rate."""
     sizes: ShardSizes = ShardSizes.EVEN
+    id_columns: int = 0
+    id_values: int = 4_200_000
+    """Of the largest id column. 26 columns then have 16.1 million ids."""
+    racks: int = 0
+    """The worker machines are assigned to this many racks in turn, or with 0 each to its own. Copies share no rack."""
 
     @property
     def hours(self):
@@ -81,6 +86,11 @@ class Plan(msgspec.Struct):
                 hosts.setdefault(machine.site, []).append(host)
         return hosts
 
+    def assign_racks(self, name):
+        """Return the rack index of each worker machine."""
+        hosts = [host for group in self.group_worker_hosts().values() for host in group]
+        return {host: index % (self.series[name].racks or len(hosts)) for index, host in enumerate(hosts)}
+
     def get_case(self, snapshot):
         name, hour = parse_snapshot_name(snapshot)
         return self.series[name].cases[hour + 1 - self.series[name].window]
@@ -104,19 +114,23 @@ class Plan(msgspec.Struct):
             site_count=region_count,
             hour=generated_hour,
             seed=self.seed,
+            id_column_count=series.id_columns,
+            id_value_count=series.id_values,
         )
 
     def list_files(self, name, generated_hour):
         """Return one hour's files. The second copies of a machine's files are spread over the rest of its site."""
         file_count, region_count = self.series[name].files, self.build_spec(name).site_count
-        unusual_hosts, files = set(self.list_unusual_hosts(name)), []
+        unusual_hosts, racks, files = set(self.list_unusual_hosts(name)), self.assign_racks(name), []
         for site_index, (site, hosts) in enumerate(self.group_worker_hosts().items()):
-            peer_count = max(1, len(hosts) - 1)
-            stride = max(1, peer_count // file_count)
             for host_index, host in enumerate(hosts):
+                peers = [peer for peer in hosts[host_index:] + hosts[:host_index] if racks[peer] != racks[host]] or [
+                    host
+                ]
+                stride = max(1, len(peers) // file_count)
                 region = region_count - 1 if host in unusual_hosts else site_index
                 for number in range(generated_hour * file_count, (generated_hour + 1) * file_count):
-                    peer = hosts[(host_index + 1 + number * stride % peer_count) % len(hosts)]
+                    peer = peers[number * stride % len(peers)]
                     holders = (host, peer)[: self.series[name].copies]
                     files.append(PlannedFile(len(files) * region_count + region, site, holders))
         return files

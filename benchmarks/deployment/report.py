@@ -15,6 +15,7 @@ from benchmarks.deployment.gaps import GapChecker
 from benchmarks.deployment.plan import get_shard_name, load_plan, parse_snapshot_name
 
 MAX_GAP = 1e-8
+MAX_ID_GAP = 1e-6
 WORKER_EVENTS = ("assignment", "read", "allocation", "request", "answer")
 
 
@@ -28,6 +29,10 @@ def read_events(log_directory):
                 fields = json.loads(line) | {"host": host}
                 events[fields.get("event") or fields.get("message") or kind].append(fields)
     return events
+
+
+def is_gap_acceptable(model, gap):
+    return gap is not None and gap <= (MAX_ID_GAP if model.get("ids") else MAX_GAP)
 
 
 def format_quantiles(values):
@@ -152,7 +157,7 @@ def check_follow_up(plan, result, checker, events):
         f"{snapshot} lacks {len(result['model']['missing_shards'])} files, and {len(expected)} had no live reader;",
         f"{seconds:.1f} s after their return: coverage {model and model['coverage']}, gap {gap}",
     )
-    return is_justified and gap is not None and gap <= MAX_GAP and model["coverage"] == 1
+    return is_justified and is_gap_acceptable(model, gap) and model["coverage"] == 1
 
 
 def main():
@@ -163,11 +168,12 @@ def main():
     arguments = parser.parse_args()
     plan, events = load_plan(arguments.directory), read_events(arguments.log_directory)
     threadpool_limits(1)  # On a loaded machine, BLAS threads that spin make the check many times slower.
-    checker, rows, failure_count = GapChecker(plan, events["sums"], events["hessian"]), defaultdict(list), 0
+    checker = GapChecker(plan, events["sums"], events["hessian"], events["id_gap"])
+    rows, failure_count = defaultdict(list), 0
     for result in sorted(events["retrains"], key=lambda result: result["started_at"])[-arguments.last :]:
         status, model = result["status"], result["model"]
         gap = checker.compute_gap(model) if model else None
-        failure_count += gap is None or not gap <= MAX_GAP
+        failure_count += not is_gap_acceptable(model, gap)
         if model and model["coverage"] < 1:
             failure_count += not check_follow_up(plan, result, checker, events)
         print_retrain(result | {"ended_at": result["started_at"] + result["seconds"]}, gap, events)

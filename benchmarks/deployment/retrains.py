@@ -77,7 +77,8 @@ def main():
     plan, name = load_plan(arguments.directory), arguments.name
     client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds, model=name)
     worker_count = sum(machine.worker_count for machine in plan.machines.values())
-    settings = {"window": plan.series[name].window} | arguments.settings
+    id_settings = {"ids": ["id*"]} if plan.series[name].id_columns else {}
+    settings = {"window": plan.series[name].window} | id_settings | arguments.settings
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
     for hour in range(find_next_hour(client, plan, name), plan.series[name].hours)[: arguments.count]:

@@ -25,3 +25,4 @@
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Structure review](structure-review.md)
 - [The worker pool on 24 machines](pool-on-real-machines.md)
+- [An id model on 100 machines](full-size-ids.md)
