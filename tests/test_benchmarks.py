@@ -150,28 +150,36 @@ def test_spark_output_runs_on_files_in_the_layout_of_spark(tmp_path):
     assert "cells are equal" in output and "hour=00, 2 files" in output
 
 
-def test_deployment_benchmark_runs(tmp_path):
+@pytest.mark.parametrize("id_column_count", [0, 3])
+def test_deployment_benchmark_runs(tmp_path, id_column_count):
     plan, hosts, reads_path = tmp_path / "plan", ["127.0.7.1", "127.0.7.2"], tmp_path / "reads.log"
 
     def run_on_hosts(module, *arguments):
         for host in hosts:
             run_benchmark(f"deployment.{module}", plan, host, *arguments)
 
+    def run_concurrently(module):
+        with start_benchmark(f"deployment.{module}", plan, hosts[1], "default", output=subprocess.DEVNULL):
+            run_benchmark(f"deployment.{module}", plan, hosts[0], "default")
+
     with contextlib.ExitStack() as stack:
         options = [f"--{name}-directory={tmp_path / name}" for name in ("data", "state", "log")]
         options += ["--features=5", f"--port={stack.enter_context(PortReservations()).reserve_free_port()}"]
         options += [f"--replicas=east={hosts[0]}", f"--relays=east={hosts[0]}"]
         options += ["--workers", *(f"east={host}" for host in hosts)]
-        run_benchmark("deployment.prepare", plan, *options, "--series=default,rows=20000,files=2,cases=cold")
+        options += [f"--series=default,rows=20000,files=2,cases=cold,id_columns={id_column_count},id_values=1000"]
+        run_benchmark("deployment.prepare", plan, *options)
         run_on_hosts("machine", "generate", "default")
-        with start_benchmark("deployment.hashes", plan, hosts[1], "default", output=subprocess.DEVNULL):
-            run_benchmark("deployment.hashes", plan, hosts[0], "default")
+        run_concurrently("hashes")
         stack.callback(run_on_hosts, "machine", "kill")
         run_on_hosts("machine", "start")
         run_benchmark("deployment.retrains", plan, hosts[0], "default", "--pause-seconds=0")
-        with reads_path.open("w") as output, start_benchmark("deployment.versions", plan, output=output):
-            wait_until(lambda: reads_path.read_text().count("\n") > 1)
-        run_benchmark("deployment.versions", plan, "--check", reads_path)
-        run_on_hosts("gradients", "default")
+        if id_column_count:
+            run_concurrently("id_gaps")
+        else:
+            with reads_path.open("w") as output, start_benchmark("deployment.versions", plan, output=output):
+                wait_until(lambda: reads_path.read_text().count("\n") > 1)
+            run_benchmark("deployment.versions", plan, "--check", reads_path)
+            run_on_hosts("gradients", "default")
         run_on_hosts("machine", "collect", tmp_path / "collected")
     run_benchmark("deployment.report", plan, tmp_path / "collected")
