@@ -104,11 +104,14 @@ class _Batch:
 class RoundAggregator:
     """Keeps every Hessian until the round ends, so that a rejected sum can be formed again without some workers.
 
-    The leader alone decides what counts. Only the first part that a worker sends here enters a sum.
+    The leader alone decides what counts. Only the first part that a worker sends here enters a sum, and its supplements
+    with id sums, which are nearly as long.
     """
 
     def __init__(self, request: RoundRequest, now: float) -> None:
         self.tag = request.tag
+        self.is_sending_id_sums = False
+        """While it is set, further answers accumulate for one sum, instead of queuing on the link as several."""
         self._task = decode_value(request.task, RoundTask) if request.task else None
         self._id_task = decode_value(request.id_task, IdTask) if request.id_task else None
         transfer_seconds = request.transfer_seconds
@@ -138,7 +141,7 @@ class RoundAggregator:
         contribution, worker = answer.contribution, answer.contribution.worker
         if answer.hessian is None and not (answer.part.profiles or answer.id_sums):
             self._plain_batch.add_answer(answer, now)
-        elif worker in self._sums[answer.site].awaited_workers and not contribution.is_supplement:
+        elif self._is_summable(answer):
             self._summed_answers[worker, contribution.part_number] = answer
             self._sums[answer.site].add_answer(answer, now)
         else:
@@ -157,16 +160,24 @@ class RoundAggregator:
         """Return when `take_due_groups` has a result, or infinity if nothing is pending."""
         if self._single_answers:
             return self._start_time
-        return min(batch.get_flush_time() for batch in (self._plain_batch, *self._sums.values()))
+        return min(batch.get_flush_time() for batch in self._list_batches())
 
     def take_due_groups(self, now: float) -> list[list[WorkerAnswer]]:
         """Remove and return the answers of each submission that is due."""
-        batches = (self._plain_batch, *self._sums.values())
-        due_batches = [batch for batch in batches if batch.get_flush_time() <= now]
+        due_batches = [batch for batch in self._list_batches() if batch.get_flush_time() <= now]
         groups = [group for batch in due_batches for group in _group_by_size(batch.take_answers())]
         groups += [[answer] for answer in self._single_answers]
         self._single_answers.clear()
         return groups
+
+    def _list_batches(self) -> list[_Batch]:
+        return [self._plain_batch, *(() if self.is_sending_id_sums else self._sums.values())]
+
+    def _is_summable(self, answer: WorkerAnswer) -> bool:
+        if answer.id_sums and answer.contribution.is_supplement:
+            return not answer.part.is_speculative
+        is_awaited = answer.contribution.worker in self._sums[answer.site].awaited_workers
+        return is_awaited and not answer.contribution.is_supplement
 
     def _validate_answer(self, answer: WorkerAnswer) -> RejectionReason | None:
         if _count_bytes(answer.contribution) > compute_contribution_limit(self._dimension):

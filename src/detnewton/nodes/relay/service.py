@@ -40,6 +40,7 @@ UNAVAILABLE_MESSAGE = "the relay does not reach the leading replica"
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
 _PROGRESS_DELAY_SECONDS = 0.05
 """Reports are held this long, so that many share a frame."""
+_WRITE_POLL_SECONDS = 0.02
 _URGENT_DELAY_SECONDS = 0.005
 """For an inventory or a failure, on which the leader's next allocation depends."""
 
@@ -115,7 +116,18 @@ class Relay:
     async def run(self) -> None:
         """Form and send sums, one at a time."""
         while True:
-            await self._send_sum(*await self._due_sums.get())
+            aggregator, answers = await self._due_sums.get()
+            await self._send_sum(aggregator, answers)
+            if aggregator.is_sending_id_sums:
+                if link := self.uplink.active_link:
+                    await self._wait_until_written(link)
+                aggregator.is_sending_id_sums = False
+                self._schedule_flush()
+
+    async def _wait_until_written(self, link: Link) -> None:
+        """Also return when the relay follows another link, because this one may have stalled."""
+        while link is self.uplink.active_link and link.channel.is_writing:
+            await asyncio.sleep(_WRITE_POLL_SECONDS)
 
     async def _send_sum(self, aggregator: RoundAggregator, answers: list[WorkerAnswer]) -> None:
         if aggregator in self._aggregators.values():
@@ -250,7 +262,9 @@ class Relay:
         self._send_reports()
         for aggregator in self._aggregators.values():
             for answers in aggregator.take_due_groups(time.monotonic()):
-                if len(answers) > 1 and (answers[0].hessian is not None or answers[0].id_sums):
+                is_id_sum = answers[0].id_sums is not None and not answers[0].part.is_speculative
+                if is_id_sum or (len(answers) > 1 and answers[0].hessian is not None):
+                    aggregator.is_sending_id_sums |= is_id_sum
                     self._due_sums.put_nowait((aggregator, answers))
                 else:
                     self.uplink.send_message(combine_answers(aggregator.tag, answers))

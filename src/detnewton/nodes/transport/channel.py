@@ -93,7 +93,7 @@ class MessageChannel(Generic[MessageT]):
         self.get_suspicion_factor: Callable[[], float] = lambda: 1.0
         self._confirmed_byte_count = 0
         self._unconfirmed_interval_count = 0
-        self._is_receipt_due = self._is_heartbeat_due = False
+        self._is_receipt_due = self._is_heartbeat_due = self._is_writing = False
         self._receipt_timer: asyncio.TimerHandle | None = None
         self._bulk_end_time: float | None = None
         _set_unreachable_timeout(transport, _UNREACHABLE_TIMEOUT_SECONDS)
@@ -103,6 +103,11 @@ class MessageChannel(Generic[MessageT]):
     @property
     def queue_length(self) -> int:
         return len(self._queue)
+
+    @property
+    def is_writing(self) -> bool:
+        """Whether a message is queued or partly written."""
+        return self._is_writing or bool(self._queue)
 
     @property
     def is_stalled(self) -> bool:
@@ -258,8 +263,10 @@ class MessageChannel(Generic[MessageT]):
             while True:
                 await self._has_output.wait()
                 self._has_output.clear()
+                self._is_writing = True
                 while self._queue:
                     await self._write_message(self._pop_batch())
+                self._is_writing = False
                 if self._is_heartbeat_due:
                     self._is_heartbeat_due = False
                     await self._websocket.pong(self.received_byte_count.to_bytes(8))

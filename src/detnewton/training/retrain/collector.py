@@ -62,7 +62,7 @@ class Collector:
         for group in [pairs] * bool(pairs) if submission.is_atomic else [[pair] for pair in pairs]:
             results = [self._check_part(*pair, hessian is not None, find_claim) for pair in group]
             responses = [result for result in results if isinstance(result, Response)]
-            if len(responses) == len(group) and (len(group) == 1 or _may_be_summed(responses)):
+            if len(responses) == len(group) and (len(group) == 1 or _may_be_summed(responses, submission)):
                 self._store_responses(responses, [part for _, part in group], submission)
                 reasons += [None] * len(group)
             else:
@@ -162,8 +162,12 @@ class Collector:
         return Response(site, splits, item)
 
 
-def _may_be_summed(responses: list[Response]) -> bool:
+def _may_be_summed(responses: list[Response], submission: Submission) -> bool:
+    """Supplements may be summed only with id sums, and only if they are not speculative."""
+    if any(part.is_speculative for part in submission.parts):
+        return False
+    first_parts = [r for r in responses if not (submission.id_sums and r.contribution.is_supplement)]
     splits = [index for response in responses for index in response.splits]
     workers = {response.contribution.worker for response in responses if not response.contribution.is_supplement}
-    is_disjoint = len(set(splits)) == len(splits) and len(workers) == len(responses)
+    is_disjoint = len(set(splits)) == len(splits) and len(workers) == len(first_parts)
     return is_disjoint and len({response.site for response in responses}) == 1
