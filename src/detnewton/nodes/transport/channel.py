@@ -116,7 +116,8 @@ class MessageChannel(Generic[MessageT]):
     @property
     def has_missed_heartbeat(self) -> bool:
         """Two checks can fall between two punctual heartbeats, so the count alone does not show it."""
-        timeout_seconds = 1.5 * self._heartbeat.interval_seconds
+        stall_seconds = self._count_stall_intervals() * _RECEIPT_INTERVAL_SECONDS
+        timeout_seconds = max(1.5 * self._heartbeat.interval_seconds, stall_seconds)
         return self._silent_interval_count > 1 and time.monotonic() - self.contact_time > timeout_seconds
 
     def _count_stall_intervals(self) -> int:
@@ -229,7 +230,7 @@ class MessageChannel(Generic[MessageT]):
             self._bulk_end_time = None
             _set_unreachable_timeout(self._transport, _UNREACHABLE_TIMEOUT_SECONDS)
         self._silent_interval_count += 1
-        if self._silent_interval_count > self._heartbeat.max_silent_intervals:
+        if self._silent_interval_count > self._heartbeat.max_silent_intervals and self.has_missed_heartbeat:
             self.abort()
             return
         if self.has_missed_heartbeat:
