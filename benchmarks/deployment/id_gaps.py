@@ -140,6 +140,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("host")
     parser.add_argument("name", metavar="SERIES")
+    parser.add_argument("--count", type=int, help="of the newest models to check; default: all")
     arguments = parser.parse_args()
     plan, config = load_plan(arguments.directory), load_config(arguments.directory / CONFIG_NAME)
     host, name, urls = arguments.host, arguments.name, config.get_replica_urls()
@@ -147,9 +148,12 @@ def main():
     index, port = hosts.index(host), urlsplit(urls[0]).port + PORT_OFFSET
     urls = (2 * urls)[index % len(urls) :][: len(urls)]
     client = create_client(arguments.directory, urls, timeout_seconds=TIMEOUT_SECONDS, model=name)
-    overviews = client.list_versions(limit=2 * plan.series[name].hours, published_only=True)
-    models = [client.get_model(overview.version) for overview in overviews]
-    all_sums = [sum_files(list_paths(plan, host, model), model) for model in models]
+    overviews = client.list_versions(limit=arguments.count or 2 * plan.series[name].hours, published_only=True)
+    models, all_sums = [], []
+    with ThreadPoolExecutor(1) as executor:
+        for model in executor.map(client.get_model, [overview.version for overview in overviews]):
+            models.append(model)
+            all_sums.append(sum_files(list_paths(plan, host, model), model))
     with socket.create_server((config.coordinators[0].listen_host or host, port)) as server:
         server.settimeout(TIMEOUT_SECONDS)
         add_child_sums(server, len(hosts[CHILD_COUNT * index + 1 :][:CHILD_COUNT]), all_sums)
