@@ -332,8 +332,11 @@ async def test_worker_survives_an_undecodable_request(start_worker, paths, caplo
     await leader.assign_window("hour-0")
     leader.allocate_files()
     leader.send_request(task=b"\xc1")
-    await wait_until_async(lambda: "cannot evaluate the request" in caplog.messages)
-    await leader.run_round(paths)
+    await wait_until_async(lambda: any(report.failures for report in leader.get_messages(WorkerProgress)))
+    assert "cannot evaluate the request" in caplog.messages
+    leader.send_request()
+    leader.allocate_files(retried_splits=range(len(paths)))  # A leader offers failed splits again.
+    await leader.check_answer(paths)
 
 
 async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, paths, reads):

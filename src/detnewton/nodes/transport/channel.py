@@ -93,7 +93,7 @@ class MessageChannel(Generic[MessageT]):
         self.get_suspicion_factor: Callable[[], float] = lambda: 1.0
         self._confirmed_byte_count = 0
         self._unconfirmed_interval_count = 0
-        self._is_receipt_due = self._is_heartbeat_due = False
+        self._is_receipt_due = self._is_heartbeat_due = self._is_writing = False
         self._receipt_timer: asyncio.TimerHandle | None = None
         self._bulk_end_time: float | None = None
         _set_unreachable_timeout(transport, _UNREACHABLE_TIMEOUT_SECONDS)
@@ -105,13 +105,19 @@ class MessageChannel(Generic[MessageT]):
         return len(self._queue)
 
     @property
+    def is_writing(self) -> bool:
+        """Whether a message is queued or partly written."""
+        return self._is_writing or bool(self._queue)
+
+    @property
     def is_stalled(self) -> bool:
         return self._unconfirmed_interval_count >= self._count_stall_intervals()
 
     @property
     def has_missed_heartbeat(self) -> bool:
         """Two checks can fall between two punctual heartbeats, so the count alone does not show it."""
-        timeout_seconds = 1.5 * self._heartbeat.interval_seconds
+        stall_seconds = self._count_stall_intervals() * _RECEIPT_INTERVAL_SECONDS
+        timeout_seconds = max(1.5 * self._heartbeat.interval_seconds, stall_seconds)
         return self._silent_interval_count > 1 and time.monotonic() - self.contact_time > timeout_seconds
 
     def _count_stall_intervals(self) -> int:
@@ -224,7 +230,7 @@ class MessageChannel(Generic[MessageT]):
             self._bulk_end_time = None
             _set_unreachable_timeout(self._transport, _UNREACHABLE_TIMEOUT_SECONDS)
         self._silent_interval_count += 1
-        if self._silent_interval_count > self._heartbeat.max_silent_intervals:
+        if self._silent_interval_count > self._heartbeat.max_silent_intervals and self.has_missed_heartbeat:
             self.abort()
             return
         if self.has_missed_heartbeat:
@@ -258,8 +264,10 @@ class MessageChannel(Generic[MessageT]):
             while True:
                 await self._has_output.wait()
                 self._has_output.clear()
+                self._is_writing = True
                 while self._queue:
                     await self._write_message(self._pop_batch())
+                self._is_writing = False
                 if self._is_heartbeat_due:
                     self._is_heartbeat_due = False
                     await self._websocket.pong(self.received_byte_count.to_bytes(8))
