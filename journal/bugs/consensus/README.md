@@ -46,3 +46,4 @@
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
 - [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
+- [A corrupt blob that nothing needed stayed for over 60 s](corrupt-orphan-outlasts-collection.md)

@@ -20,6 +20,9 @@ from detnewton.storage.log.retention import (
 )
 from detnewton.storage.replication.archive import Archive
 
+_HEAD_ATTEMPT_COUNT = 5
+"""Of one pass. During a retrain, a commit often moves the head first."""
+
 
 class _OrphanObservation(msgspec.Struct, frozen=True):
     """The head's version and the monotonic time at which a blob was first found unreferenced."""
@@ -151,6 +154,10 @@ class GarbageCollector:
 
     async def _fail_commits_in_flight(self) -> bool:
         """Return whether the head was replaced. If so, the index covers every version up to it."""
-        head = self._follower.head
-        new_head = msgspec.structs.replace(head, collection_count=head.collection_count + 1)
-        return await replace_head(self._store, head, new_head)
+        for _ in range(_HEAD_ATTEMPT_COUNT):
+            head = self._follower.head
+            new_head = msgspec.structs.replace(head, collection_count=head.collection_count + 1)
+            if await replace_head(self._store, head, new_head):
+                return True
+            await self._follower.confirm_head()
+        return False
