@@ -22,7 +22,7 @@ and processors differed by up to a factor of 2. The kernels were compiled before
 | The same with `suspicion_factor = 30` | No round in over 3 minutes; stopped. The leader stayed near 4 GB |
 | `fc307be8` with `suspicion_factor = 30`, and TCP send buffers of 32 MB instead of 4 MB on replicas and relays | Published after 40 rounds and 1,138 s, with coverage 1 |
 
-**No target is met or shown.** The time for the machines ended before a warm retrain, and thus before the loss of a tenth of the workers. The third run changed
+**No target is met or shown.** The warm retrain was still in round 1 after 280 s, with no usable worker for 1,671 of its 2,500 files. Workers peaked at 7,724 of 8,009 MiB, so memory is the likely cause, but that is unconfirmed. The loss of a tenth of the workers was not run. The third run changed
 the code and the buffers together, so their shares are unknown. `fc307be8` was not run with default settings.
 
 ## Round 1 congested the leader
@@ -71,4 +71,4 @@ The cold hour makes that round count unlikely.
 ## The independent check
 
 `id_gaps` sums the float64 gradient on each machine and bounds the gap to second order. On loopback, its bounds of three models, 4.8e-7, 2.2e-7 and 4.1e-8, agreed with
-their certificates to the one digit that `report` prints. No such result is recorded for the large model, so its gap rests on its own certificate.
+their certificates to the one digit that `report` prints. Two machines stopped answering during the large model's check, so its gap rests on its own certificate.
