@@ -13,8 +13,8 @@ from urllib.parse import quote
 from detnewton import api
 from detnewton.client.channel import ChannelReader
 from detnewton.client.coefficients import download_coefficients
-from detnewton.client.endpoint import Endpoint
-from detnewton.client.errors import CertificateError, UnavailableError
+from detnewton.client.endpoint import Endpoint, HttpResponse
+from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.client.failover import SHORT_POLL_SECONDS, ReplicaPool
 from detnewton.client.model_cache import ModelCache
 from detnewton.errors import InputError
@@ -87,12 +87,13 @@ class Client:
         """Yield models above version `after` in increasing order, for ever. A slow consumer skips versions.
 
         While the cluster is unavailable, it logs the cause and keeps waiting; `get_model_age_seconds` shows how old the
-        model has become. It raises `CertificateError` if no replica is trusted.
+        model has become. It raises `CertificateError` if no replica is trusted. A version is yielded again
+        only if it came from `cache_directory`, and the cluster has another model of that version.
         """
-        logged_cause = ""
+        logged_cause, previous = "", None
         while True:
             try:
-                model = self._get_channel(channel).poll_model(after, math.inf)
+                model = self._get_channel(channel).poll_model(after, math.inf, previous)
             except CertificateError:
                 raise
             except UnavailableError as error:
@@ -102,7 +103,7 @@ class Client:
                 continue
             logged_cause = ""
             if model:
-                after = model.version
+                after, previous = model.version, model
                 yield model
 
     def get_model_age_seconds(self) -> float | None:
@@ -110,7 +111,7 @@ class Client:
         return self._channels["published"].get_age_seconds()
 
     def is_model_confirmed(self) -> bool:
-        """Return whether a replica with a quorum answered the last read of the published model. Sends no request.
+        """Return whether a replica with a quorum has confirmed the published model of the last read. Sends no request.
 
         It becomes False `request_timeout_seconds` after a replica fails a read or a poll, unless another has answered.
         """
@@ -128,15 +129,15 @@ class Client:
 
     def revert_model(self, version: int) -> Model:
         """Republish the coefficients of `version` as a higher version of the model that it belongs to."""
-        return self._pool.write("POST", "/v1/models/revert", api.VersionRequest(version)).decode(Model)
+        return self._load_written_model(self._pool.write("POST", "/v1/models/revert", api.VersionRequest(version)))
 
     def promote_candidate(self, version: int) -> Model:
         """Publish the candidate `version` as a higher version. Repeating the call returns that same version."""
-        return self._pool.write("POST", "/v1/models/promote", api.VersionRequest(version)).decode(Model)
+        return self._load_written_model(self._pool.write("POST", "/v1/models/promote", api.VersionRequest(version)))
 
     def reset_watermark(self) -> Model:
         """Let every snapshot that is newer than the one in service publish again, and return the model in service."""
-        return self._pool.write("POST", "/v1/models/reset-watermark", query=self._model_field).decode(Model)
+        return self._load_written_model(self._pool.write("POST", "/v1/models/reset-watermark", query=self._model_field))
 
     def list_models(self) -> list[api.ModelStatus]:
         """Return every model that is configured or has been used, by name."""
@@ -196,7 +197,7 @@ class Client:
 
     def override_gate(self, retrain_id: str) -> Model:
         """Publish the model of a retrain that the release gate rejected."""
-        return self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/override").decode(Model)
+        return self._load_written_model(self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/override"))
 
     def get_schedule(self) -> api.ScheduleStatus:
         return self._pool.read("/v1/schedule", self._model_field).decode(api.ScheduleStatus)
@@ -241,6 +242,15 @@ class Client:
         """Train on the files of `site` again, and return the sites that remain suspended."""
         response = self._pool.write("POST", "/v1/sites/resume", api.SiteRequest(site))
         return response.decode(api.SuspendedSites).suspended_sites
+
+    def _load_written_model(self, response: HttpResponse) -> Model:
+        model = response.decode(Model)
+        try:
+            return download_coefficients(self._pool, model)
+        except (NotFoundError, UnavailableError) as error:
+            raise UnavailableError(
+                f"the request took effect, but the coefficient file of version {model.version} is unavailable: {error}"
+            ) from error
 
     def _get_channel(self, name: str) -> ChannelReader:
         if name not in self._channels:

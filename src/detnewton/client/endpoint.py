@@ -128,7 +128,10 @@ class Endpoint:
             connection.request(*request)
             # Otherwise its finalizer closes it, and discards a KeyboardInterrupt that is raised meanwhile.
             with connection.getresponse() as response:
+                has_framing = response.length is not None or response.chunked
                 response_body = response.read()
+            if not (has_framing or response_body):  # `http.client` takes the end of the stream for that of the headers.
+                raise http.client.HTTPException(f"the connection was closed in the headers of status {response.status}")
         except BaseException:
             connection.close()
             raise

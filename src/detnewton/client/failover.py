@@ -14,7 +14,15 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, LEADER_HEADER, MAX_WAIT_SECONDS, Health
+from detnewton.api import (
+    CHANNEL_VERSION_HEADER,
+    EPOCH_HEADER,
+    HEARTBEAT_HEADER,
+    HEARTBEAT_OPTION,
+    LEADER_HEADER,
+    MAX_WAIT_SECONDS,
+    Health,
+)
 from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -90,8 +98,9 @@ class ReplicaPool:
         is_stale: Callable[[HttpResponse], bool] = lambda response: False,
         report_failure: Callable[[], None] = lambda: None,
     ) -> HttpResponse:
-        """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer.
+        """GET `path`, as a long poll if `wait_seconds` is positive.
 
+        A response for which `is_stale` holds is returned only after every other replica has been tried once.
         `report_failure` is called whenever one replica has failed.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
@@ -140,11 +149,17 @@ class ReplicaPool:
             raise _build_certificate_error(map(str, failures))
 
     def poll(
-        self, path: str, query: Mapping[str, object], max_wait_seconds: float, report_failure: Callable[[], None]
+        self,
+        path: str,
+        query: Mapping[str, object],
+        max_wait_seconds: float,
+        report_failure: Callable[[], None],
+        min_version: int,
     ) -> HttpResponse:
         """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
 
         Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
+        The replica ends the poll if the channel's version is below `min_version`.
         """
         start_time = time.monotonic()
         if start_time >= self._rebalance_time:
@@ -161,7 +176,7 @@ class ReplicaPool:
                 None,
                 connect_seconds=self.request_timeout_seconds,
                 response_seconds=self.request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
-                headers={"Connection": HEARTBEAT_OPTION},
+                headers={"Connection": HEARTBEAT_OPTION, CHANNEL_VERSION_HEADER: str(min_version)},
             )
             if interval := response.headers[HEARTBEAT_HEADER]:
                 self._heartbeat_seconds[endpoint] = float(interval)
@@ -281,7 +296,7 @@ class ReplicaPool:
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds, is_any_trusted = FIRST_BACKOFF_SECONDS, False
         while True:
-            failures, untrusted_count = [], 0
+            failures, untrusted_count, stale_response = [], 0, None
             for endpoint in order.list_endpoints():
                 try:
                     response = send(endpoint)
@@ -294,11 +309,13 @@ class ReplicaPool:
                 if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                     failures.append(f"{endpoint.url}: {response.describe_error()}")
                 elif is_stale(response):
-                    failures.append(f"{endpoint.url}: its version is below one that this client has seen")
+                    stale_response = response
                 else:
                     order.rotate_to_endpoint(endpoint)
                     return _check_status(response)
                 report_failure()
+            if stale_response is not None:
+                return _check_status(stale_response)
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (
                 untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)

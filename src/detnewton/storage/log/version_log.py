@@ -114,10 +114,18 @@ class VersionLog:
         return self._follower.get_channel(channel, model_name)
 
     async def wait_for_channel(
-        self, channel: Channel, after: int, timeout_seconds: float, model_name: str = DEFAULT_MODEL
+        self,
+        channel: Channel,
+        after: int,
+        timeout_seconds: float,
+        model_name: str = DEFAULT_MODEL,
+        min_version: int = 0,
     ) -> Entry | None:
-        """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`."""
-        return await self._waiters.wait_for_entry(channel, model_name, after, timeout_seconds)
+        """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`.
+
+        Also return None as soon as the channel's version, which is 0 after a deletion, is below `min_version`.
+        """
+        return await self._waiters.wait_for_entry(channel, model_name, after, timeout_seconds, min_version)
 
     async def read_version(self, version: int) -> Entry | None:
         await self._follower.confirm_head()

@@ -19,6 +19,8 @@ class _Subscription(NamedTuple):
     channel: Channel
     model_name: str
     after: int
+    min_version: int
+    """The wait also ends if the channel's version is lower, as after the model's deletion."""
 
 
 class ChannelWaiters:
@@ -30,10 +32,10 @@ class ChannelWaiters:
         self._dispatcher: asyncio.Task[None] | None = None
 
     async def wait_for_entry(
-        self, channel: Channel, model_name: str, after: int, timeout_seconds: float
+        self, channel: Channel, model_name: str, after: int, timeout_seconds: float, min_version: int = 0
     ) -> Entry | None:
-        subscription = _Subscription(channel, model_name, after)
-        if timeout_seconds <= 0 or self._get_newer_entry(subscription):
+        subscription = _Subscription(channel, model_name, after, min_version)
+        if timeout_seconds <= 0 or self._has_changed(subscription):
             await self._follower.confirm_head()
             return self._get_newer_entry(subscription)
         loop = asyncio.get_running_loop()
@@ -53,6 +55,10 @@ class ChannelWaiters:
         entry = self._follower.get_channel(subscription.channel, subscription.model_name)
         return entry if entry is not None and entry.version > subscription.after else None
 
+    def _has_changed(self, subscription: _Subscription) -> bool:
+        entry = self._follower.get_channel(subscription.channel, subscription.model_name)
+        return not subscription.min_version <= (entry.version if entry else 0) <= subscription.after
+
     async def _dispatch_results(self) -> None:
         while self._deadlines:
             change = self._follower.changes.get_next_change()
@@ -64,7 +70,7 @@ class ChannelWaiters:
         now = asyncio.get_running_loop().time()
         futures: list[asyncio.Future[None]] = []
         for subscription, deadlines in self._deadlines.items():
-            if self._get_newer_entry(subscription):
+            if self._has_changed(subscription):
                 futures += deadlines
             elif min(deadlines.values()) <= now:
                 futures += (future for future, deadline in deadlines.items() if deadline <= now)

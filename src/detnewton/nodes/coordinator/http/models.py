@@ -6,6 +6,7 @@ from contextlib import nullcontext, suppress
 from aiohttp import hdrs, web
 
 from detnewton.api import (
+    CHANNEL_VERSION_HEADER,
     EPOCH_HEADER,
     HEARTBEAT_HEADER,
     HEARTBEAT_OPTION,
@@ -20,6 +21,7 @@ from detnewton.api import (
 from detnewton.api.routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
+from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.leadership import operations
@@ -51,10 +53,19 @@ async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
     replica, transport = call.replica, call.request.transport
     log = replica.require_log()
     has_heartbeats = HEARTBEAT_OPTION in call.request.headers.get(hdrs.CONNECTION, "")
+    try:
+        min_version = int(call.request.headers.get(CHANNEL_VERSION_HEADER, 0))
+    except ValueError:
+        raise InputError(f"the header {CHANNEL_VERSION_HEADER} must be an integer") from None
     with replica.heartbeats.register_transport(transport) if has_heartbeats and transport else nullcontext():
-        entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
+        entry = await log.wait_for_channel(
+            channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model, min_version
+        )
     subject = "model" if query.model == DEFAULT_MODEL else f"version of model {query.model!r}"
     response = await _answer_model_query(call, entry, f"there is no {channel} {subject} yet")
+    if entry is None:
+        current = log.get_channel(channel, query.model)
+        response.headers[CHANNEL_VERSION_HEADER] = str(current.version if current else 0)
     if has_heartbeats:
         response.headers[HEARTBEAT_HEADER] = str(HEARTBEAT_SECONDS)
     if query.wait and replica.leader.term is not None:
