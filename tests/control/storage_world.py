@@ -75,7 +75,8 @@ class StorageWorld(World):
 
     def commit_round(self, overview):
         attempt, self.version = self.get_attempt(retrain_id := self.get_running_id()), self.version + 1
-        self.apply(commands.CommitRound(retrain_id, attempt.number, replace(overview, version=self.version)))
+        overview = replace(overview, version=self.version)
+        self.apply(commands.CommitRound(retrain_id, attempt.number, overview, previous_version=attempt.version))
 
     def get_running_id(self):
         return next((retrain.id for retrain in self.state.list_running()), None)

@@ -253,8 +253,9 @@ class World:
         retrain = retrain or running[0]
         key = retrain.id, retrain.attempt.number
         outcome = Outcome(state=state, reason="", shard_errors={"shard-0": "absent"} if coverage < 1 else {})
+        overview = replace(ROUND, version=self.version + 1, round_number=len(retrain.attempt.rounds) + 1)
         try:
-            self.apply(commands.CommitRound(*key, replace(ROUND, version=self.version + 1), outcome, coverage))
+            self.apply(commands.CommitRound(*key, overview, outcome, coverage, retrain.attempt.version))
         except LowerCoverageError as error:
             self.apply(commands.AbandonAttempt(*key, str(error)))
             return True

@@ -6,7 +6,7 @@ from detnewton.api import ErrorCode
 from detnewton.control import commands
 from detnewton.control.admission import describe_refusal, permits_label_change
 from detnewton.control.draft import StateDraft
-from detnewton.control.errors import ApiError, LowerCoverageError
+from detnewton.control.errors import ApiError, LowerCoverageError, StaleRoundError
 from detnewton.control.order import parse_snapshot
 from detnewton.control.outcomes import (
     MAX_REASON_LENGTH,
@@ -198,6 +198,23 @@ def abandon_attempt(draft: StateDraft, command: commands.AbandonAttempt) -> None
     else:
         outcome = Outcome(state=RetrainState.FAILED, reason=command.reason)
         report_outcome(draft, finish_attempt(draft, retrain.id, outcome, Interruption.LOWER_COVERAGE))
+
+
+def check_round_order(state: ClusterState, command: commands.CommitRound) -> None:
+    """Refuse a round unless it follows its attempt's last one, or restarts the attempt in knowledge of that one."""
+    number = command.round.round_number
+    subject = f"round {number} of attempt {command.attempt_number} of retrain {command.retrain_id}"
+    if (retrain := state.find_attempt(command.retrain_id, command.attempt_number)) is None:
+        raise StaleRoundError(f"{subject} is refused: the attempt has ended")
+    attempt = retrain.attempt
+    if attempt.version != command.previous_version:
+        raise StaleRoundError(
+            f"{subject} is refused: it follows version {command.previous_version}, "
+            f"but the attempt's last round is version {attempt.version}"
+        )
+    last_number = attempt.rounds[-1].round_number if attempt.rounds else 0
+    if number not in (1, last_number + 1):
+        raise ValueError(f"{subject} is refused: the attempt's last round is {last_number}")
 
 
 def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:

@@ -108,10 +108,14 @@ class AbandonAttempt(AttemptCommand, frozen=True):
 
 
 class CommitRound(AttemptCommand, frozen=True):
+    """It accompanies a version, so it raises `StaleRoundError` where another `AttemptCommand` has no effect."""
+
     round: RoundOverview
     outcome: Outcome | None = None
     coverage: float = 1.0
     """Of the round's model."""
+    previous_version: int | None = None
+    """The `Attempt.version` that the round's runner started from or last saved."""
 
 
 class FailAttempt(AttemptCommand, frozen=True):

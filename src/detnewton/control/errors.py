@@ -12,3 +12,7 @@ class ApiError(DetnewtonError):
 
 class LowerCoverageError(ApiError):
     """An attempt would replace its own retrain's model by one that has less of the same data."""
+
+
+class StaleRoundError(DetnewtonError):
+    """A round's attempt has ended, or another runner has saved a round of it since."""

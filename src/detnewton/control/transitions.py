@@ -60,7 +60,9 @@ def check_minimum_revision(draft: StateDraft, revision: int | None, model_name: 
 
 def apply_command(state: ClusterState, command: Command, config: DeploymentConfig, now: float) -> ClusterState:
     """Return the state after `command` at the Unix time `now`, or raise `ApiError`. `state` itself never changes."""
-    if isinstance(command, AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
+    if isinstance(command, commands.CommitRound):
+        attempts.check_round_order(state, command)
+    elif isinstance(command, AttemptCommand) and not state.find_attempt(command.retrain_id, command.attempt_number):
         return state
     draft = StateDraft(state, config, now)
     if isinstance(command, ClientCommand):

@@ -17,7 +17,7 @@ from detnewton.concurrency.tasks import run_until_first_exit, start_task, wait_f
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.commands import AbandonAttempt, FailAttempt, RetryAttempt
 from detnewton.control.documents import StateDecoder
-from detnewton.control.errors import LowerCoverageError
+from detnewton.control.errors import LowerCoverageError, StaleRoundError
 from detnewton.control.planning import Observations, list_partial_retrains, list_queue
 from detnewton.control.state import ClusterState, Retrain
 from detnewton.errors import DetnewtonError
@@ -324,6 +324,8 @@ class Leader:
             raise
         except CommitDelayedError as error:
             await self._delay_retrain(term, retrain, error)
+        except StaleRoundError as error:  # The attempt itself is intact, and continues from its last saved round.
+            logger.error("round not saved", extra={"retrain": retrain.id, "reason": str(error)})
         except Exception as error:
             await _end_attempt(term, retrain, error)
         finally:

@@ -118,7 +118,7 @@ class LeaderTerm:
             yield
 
     async def run_for_each(self, list_keys: Callable[[], Iterable[T]], run: Callable[[T], Awaitable[None]]) -> None:
-        """Keep one task for each key that the state gives, until this is cancelled. An exception ends the term."""
+        """Keep one task for each distinct key of `list_keys`, until this is cancelled. An exception ends the term."""
 
         async def run_guarded(key: T) -> None:
             try:
@@ -131,7 +131,9 @@ class LeaderTerm:
             while True:
                 changed = self.changes.get_next_change()
                 tasks = {key: task for key, task in tasks.items() if not task.done()}
-                tasks |= {key: start_task(run_guarded(key)) for key in list_keys() if key not in tasks}
+                for key in list_keys():
+                    if key not in tasks:
+                        tasks[key] = start_task(run_guarded(key))
                 await changed.wait()
         finally:
             for task in tasks.values():
@@ -159,14 +161,17 @@ class LeaderTerm:
         await self._save_state(self._compute_state(command))
 
     async def save_commit(self, retrain: Retrain, commit: Commit, combine_seconds: float) -> None:
-        """Save a version, its round and its attempt's outcome in one commit."""
+        """Save a version, its round and its attempt's outcome in one commit.
+
+        Raise `StaleRoundError` unless `retrain.attempt` is unfinished, and its `version` is still the stored one.
+        """
         started_at, coverage = time.monotonic(), commit.model.coverage
         summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
-        overview = summarize_round(summary, time.time())
-        command = commands.CommitRound(retrain.id, retrain.attempt.number, overview, commit.outcome, coverage)
+        overview, attempt = summarize_round(summary, time.time()), retrain.attempt
+        command = commands.CommitRound(retrain.id, attempt.number, overview, commit.outcome, coverage, attempt.version)
+        state, request = self._compute_state(command), retrain.request
         if commit.outcome is not None:
             commit = replace(commit, outcome=decide_outcome(self.state, retrain.id, commit.outcome, coverage))
-        state, request = self._compute_state(command), retrain.request
         writes = encode_changes(self.state, state)
         write = self.log.append_commit(commit, self._fence, writes, request.model, is_candidate=not request.publish)
         await self._guard_write(write, self.state, state)

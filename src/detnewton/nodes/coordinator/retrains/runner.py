@@ -317,6 +317,7 @@ class RetrainRunner:
             await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
         else:
             await self._term.save_commit(self.retrain, commit, combine_seconds)
+            self.retrain = replace(self.retrain, attempt=replace(self.retrain.attempt, version=commit.model.version))
             self._first_round_time = min(self._first_round_time, time.monotonic())
         if (
             self.retrain.request.publish
