@@ -20,6 +20,7 @@ from detnewton.formats.codec import read_format_version
 from detnewton.storage.log.offline import iterate_chain, open_indexes, read_blob
 from testing.commands import run_successfully
 from testing.deployment import run_node
+from testing.http import send_request
 from testing.reference import Dataset, compute_gap, read_dataset
 from tests.upgrade.stored_clusters import (
     assert_contains,
@@ -33,12 +34,13 @@ from tests.upgrade.stored_clusters import (
 )
 
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
-FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3, "release_0_4": 4}
+FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3, "release_0_4": 4, "release_0_5": 5}
+RELEASES = list(FORMAT_VERSIONS)
 RETRAIN_KEYS = ("snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
 
-for_each_release = pytest.mark.parametrize("release", ["release_0_1", "release_0_2", "release_0_3", "release_0_4"])
-since_release_0_2 = pytest.mark.parametrize("release", ["release_0_2", "release_0_3", "release_0_4"])
-since_release_0_3 = pytest.mark.parametrize("release", ["release_0_3", "release_0_4"])
+for_each_release = pytest.mark.parametrize("release", RELEASES)
+since_release_0_2 = pytest.mark.parametrize("release", RELEASES[1:])
+since_release_0_3 = pytest.mark.parametrize("release", RELEASES[2:])
 
 
 def is_superseded_follow_up(status, partial_status):
@@ -63,6 +65,9 @@ def test_audit_replays_every_round(extract_fixture, name, replica_count):
     assert {(body["kind"], body["uses_reference"]) for body in rounds} >= {("pooled", False), ("determinantal", True)}
     assert any(body["coverage"] < 1 for body in rounds)
     assert replica_count == 1 or any(body["absent_shards"] for body in rounds)
+    if name == "backup":  # It omits the long vectors, which the replay of an id model's round needs.
+        id_retrains = {item["id"] for item in responses["/v1/retrains"]["retrains"] if item.get("model") == "ids"}
+        rounds = [body for body in rounds if body["retrain_id"] not in id_retrains]
     expected = {
         "replica_count": replica_count,
         "version_count": responses["/v1/models/latest"]["version"],
@@ -137,7 +142,7 @@ def test_retrain_ids_and_paused_schedule_continue(release, extract_fixture, stor
     data_directory, (replica_count, directory) = extract_fixture("data"), stored_cluster
     assert (data_directory / "hour-6/shard-0.parquet").stat().st_size > 4 * 2**20
     manifest = json.loads((data_directory / "hour-6/_manifest.json").read_text())
-    assert manifest["format_version"] == {"release_0_3": 2, "release_0_4": 3}[release]
+    assert manifest["format_version"] == {"release_0_3": 2, "release_0_4": 3, "release_0_5": 4}[release]
     statuses = read_responses(directory)["/v1/retrains"]["retrains"]
     ids = {(status["model"], status["snapshot"]): status["id"] for status in statuses if status["state"] != "candidate"}
     cluster = start_cluster(
@@ -156,7 +161,7 @@ def test_retrain_ids_and_paused_schedule_continue(release, extract_fixture, stor
 
 
 @for_each_release
-def test_restored_backup_is_served_and_retrained_on(extract_fixture, start_cluster, tmp_path):
+def test_restored_backup_is_served_and_retrained_on(release, extract_fixture, start_cluster, tmp_path):
     data_directory, directory = extract_fixture("data"), extract_fixture("backup")
     responses = read_responses(directory)
     restore_backup(directory, tmp_path / "state")
@@ -164,7 +169,10 @@ def test_restored_backup_is_served_and_retrained_on(extract_fixture, start_clust
     assert_versions_are_served(cluster, responses)
     paths = [path for path in responses if path.startswith("/v1/models/published")]
     for version, path in enumerate(sorted(paths, key=lambda path: responses[path]["version"]), 101):
-        assert_contains(fetch_json(cluster, path), responses[path] | {"version": version}, path)
+        # Since 0.5.0 a backup has the queue, whose retrain of `default` replaces the copy.
+        is_replaced = FORMAT_VERSIONS[release] >= 5 and "?model=" not in path
+        model = fetch_json(cluster, f"/v1/models/{version}" if is_replaced else path)
+        assert_contains(model, responses[path] | {"version": version}, path)
 
     status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-6"), timeout_seconds=120)
     assert status.state == "published", status.reason
@@ -199,6 +207,27 @@ def test_named_models_and_candidate_continue_from_a_backup(extract_fixture, star
     assert set(encoded.feature_names) == set(responses["/v1/models/published?model=encoded"]["feature_names"])
     cluster.stop()
     assert audit_directory(tmp_path / "state")["version_count"] >= encoded.version
+
+
+@pytest.mark.parametrize("release", RELEASES[4:])
+@pytest.mark.parametrize("name", ["replicas-1", "replicas-3", "backup"])
+def test_id_model_and_deleted_model_continue(name, extract_fixture, upgrade_cluster):
+    data_directory, directory = extract_fixture("data"), extract_fixture(name)
+    table = pq.read_table(data_directory / "hour-6/small.parquet")
+    expected = np.load(extract_fixture("models") / "ids.npy")
+    cluster = upgrade_cluster(directory)
+    client = cluster.client
+
+    version = fetch_json(cluster, "/v1/models/published?model=ids")["version"]
+    # `expected` is of the cluster with one replica. The other one has converged to the same optimum.
+    np.testing.assert_allclose(client.get_model(version).predict_proba(table), expected, atol=0.01)
+    assert send_request(f"{cluster.urls[0]}/v1/models/published?model=deleted", cluster.reader_token)[0] == 404
+
+    retrain_id = client.submit_retrain("hour-6", model="reserved", features=["position", "*ed"])
+    status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+    assert status.state == "failed" and "*ed" in status.reason, status
+    status = client.wait_for_retrain(client.submit_retrain("hour-6", model="ids"), timeout_seconds=120)
+    assert status.state == "published", status.reason
 
 
 def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):
@@ -237,8 +266,9 @@ def test_model_file_gives_the_documented_probabilities(extract_fixture):
 @pytest.mark.parametrize(
     ("release", "name"),
     [
-        *product(("release_0_2", "release_0_3", "release_0_4"), ("default", "windowed", "encoded")),
-        *product(("release_0_3", "release_0_4"), ("conversion", "lasso")),
+        *product(RELEASES[1:], ("default", "windowed", "encoded")),
+        *product(RELEASES[2:], ("conversion", "lasso")),
+        *product(RELEASES[4:], ("ids",)),
     ],
 )
 def test_model_file_gives_the_probabilities_of_its_release(extract_fixture, tmp_path, name):
