@@ -11,6 +11,7 @@ from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.blobs.files import read_checksummed_file, write_checksummed_file
+from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.store import Put
 from detnewton.storage.errors import HistoryUnavailableError, UnsupportedFormatError
@@ -205,12 +206,12 @@ async def test_higher_cluster_version_is_refused_in_the_store_and_on_the_disk(st
     (replica,) = await start_replicas(1)
     await replica.log.save_documents({"state": b""}, FENCE)
     state = msgspec.json.decode(read_checksummed_file(replica.index.state_path))
-    state["head"]["cluster_version"] += 1
+    state["head"]["cluster_version"] = CLUSTER_VERSION + 1
     await replica.store.transact([], [Put(HEAD_KEY, msgspec.json.encode(state["head"]))])
-    with pytest.raises(HistoryUnavailableError, match="cluster_version 2"):
+    with pytest.raises(HistoryUnavailableError, match=f"cluster_version {CLUSTER_VERSION + 1}"):
         await replica.log.confirm_head()
     assert "upgrade detnewton" in replica.history.problem
     await replica.stop()
     write_checksummed_file(replica.index.state_path, msgspec.json.encode(state), tmp_path)
-    with pytest.raises(UnsupportedFormatError, match="cluster_version 2"):
+    with pytest.raises(UnsupportedFormatError, match=f"cluster_version {CLUSTER_VERSION + 1}"):
         await replica.start()

@@ -10,12 +10,14 @@ from aiohttp import web
 
 MIN_CLUSTER_VERSION = 1
 """That of a new cluster, whose replicas may run different releases."""
-CLUSTER_VERSION = 1
+CLUSTER_VERSION = 2
 """The highest `cluster_version` that this release supports.
 
 A release that changes a peer message or a stored format increments this, and keeps writing those of the head's
 `cluster_version`. The `Appender` raises that once every replica reports support for the new one.
 """
+ID_TYPES_CLUSTER_VERSION = 2
+"""From this one on, a model may have format version 6."""
 
 COMPATIBILITY_NUMBER = 8
 """Constant since release 0.5.0: increment `CLUSTER_VERSION` instead. Release 0.1.0 has 1."""
