@@ -62,7 +62,8 @@ def load_chunks(path, settings, encoding=None, *, age=0, max_byte_count=2**28, d
     (file,) = find_files(str(path))
     split = Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable))
     if encoding is None:
-        names, encoding = plan_encoding(read_feature_names(file, settings)[0], settings)
+        columns = read_feature_names(file, settings)
+        names, encoding = plan_encoding(columns.feature_names, settings, columns.stored_id_columns)
         samples = profile_split(file, split, settings, names).samples
         encoding = replace(encoding, id_fields=assign_edges(encoding.id_fields, samples, None))
     source, dictionaries = SplitSource(split, (file,), "hour", age, False), dictionaries or SnapshotDictionaries()

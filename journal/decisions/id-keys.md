@@ -60,3 +60,22 @@ Keys are uniform, so a directory of their leading bits leaves three steps of bis
 The target of 1 ms is missed. Bisecting to the size of the largest bucket took 0.42. Compiled kernels would be faster, but would make every reader load LLVM; they were not tried.
 
 [id-speed.md](id-speed.md) adds those kernels, and a page decoder for id columns.
+
+## Id types
+
+The rule of text was wrong for three kinds of column: binary ids lost their NUL and space bytes, a UUID differed from its text, and a crossed
+flag differed from its feature. Each column now has an `id_type`, which maps a cell to the text that is hashed. The hash itself is unchanged.
+
+| Option | Outcome |
+|---|---|
+| Refusing binary and UUID columns | They are ordinary ids, and the manual lists them |
+| One new rule for all models | Every id model would need a new format version and a cold start |
+| Deciding by each cell's container | Unannotated Parquet text is binary too, so one row would score differently by container |
+| A type from the schema | Chosen. Only `uuid`, `binary` and `number` can change training keys, so only they raise the format version to 6 |
+
+Arrow reads Parquet's UUID as 16 fixed bytes unless the file has an Arrow schema, so every such column is a `uuid`.
+
+Workers of release 0.5.0 ignore the new key. Their inventories lack `stored_id_columns`, which identifies them without a new protocol version.
+Refusing them at once would stop every retrain of such a model until 90% of the data had an upgraded worker, so the leader keeps the
+untyped keys while one is connected. With a worker of that release on a real cluster, two retrains published format version 5; without it
+the next published version 6, with 40 ids instead of 29, and so did one more after that worker was started again.

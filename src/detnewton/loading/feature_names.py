@@ -9,6 +9,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.split_reader import FileColumns, read_feature_names
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.column_patterns import merge_columns
 
@@ -35,13 +36,16 @@ def select_schema_files(files: Sequence[File], get_size: Callable[[File], int], 
     return [files[index] for index in dict.fromkeys(index for _, index in sorted(ranked))]
 
 
-def find_feature_names(files: Sequence[DataFile], settings: DataSettings) -> tuple[list[str], list[str]]:
+def find_feature_names(
+    files: Sequence[DataFile], settings: DataSettings
+) -> tuple[list[str], list[str], list[StoredIdColumn]]:
     """Return the columns of most of a few files, so that one file with other columns does not invalidate the rest.
 
     `files` is the result of `select_schema_files`. The first gives the columns' order if it has them. With
     `settings.missing`, the columns of the other files follow. The columns of an empty file need not match the others'.
     If no file is readable, raise the first one's error. Without files, return empty lists.
     The second list has the columns of any of those files that are no features, as `read_feature_names` names them.
+    The third has the distinct `stored_id_columns` of those files.
     """
     errors: list[tuple[DetnewtonError, DataFile]] = []
     readable: list[tuple[FileColumns, DataFile]] = []
@@ -72,7 +76,8 @@ def find_feature_names(files: Sequence[DataFile], settings: DataSettings) -> tup
     first_names = readable[0][0].feature_names if readable else []
     names = max(name_lists[:_COMPARED_SCHEMA_COUNT], key=count_votes, default=first_names)
     unselected_names = set[str]().union(*(columns.unselected_names for columns, _ in schemas))
-    return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names)
+    id_columns = list(dict.fromkeys(column for columns, _ in schemas for column in columns.stored_id_columns))
+    return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names), id_columns
 
 
 def _read_schemas(

@@ -9,11 +9,12 @@ import pyarrow as pa
 
 from detnewton.loading.chunks import Chunk
 from detnewton.model.encoding import IdColumn
+from detnewton.model.ids.identities import IDENTITY_RULES
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.file_context import TEXT_TYPES
-from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, Job
+from detnewton.readers.parquet.kernels.fields import SCRATCH_BYTES, Job, PhysicalType
 
 _FLAT_TYPES = {*TEXT_TYPES, pa.int32(), pa.int64()}
 _READ_BYTES = 8 * 2**20
@@ -47,6 +48,8 @@ def decode_id_columns(chunk: Chunk, columns: Sequence[IdColumn]) -> Iterator[tup
     sizes, row_count = jobs[:, :, Job.BYTE_COUNT].sum(axis=0), chunk.row_count
     is_supported = jobs[:, :, Job.IS_DECODED].all(axis=0) & (sizes <= _READ_BYTES)
     is_supported &= (jobs[:, 0, Job.STOP_ROW] - jobs[:, 0, Job.START_ROW]).sum() == row_count
+    keeps_text = np.array([IDENTITY_RULES[column.id_type].keeps_regular_text for column in columns])
+    is_supported &= keeps_text | (jobs[:, :, Job.PHYSICAL_TYPE] != PhysicalType.BYTE_ARRAY).all(axis=0)
     yield from ((columns[index], None) for index in np.flatnonzero(~is_supported).tolist())
     for batch in _group_columns(np.flatnonzero(is_supported).tolist(), sizes.tolist()):
         batch_jobs, buffers = jobs[:, batch], []

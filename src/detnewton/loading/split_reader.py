@@ -29,6 +29,7 @@ from detnewton.loading.holdout import select_key_columns
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.loading.id_pages import is_flat_id_type
 from detnewton.model.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.model.scoring import fold_column_name
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
@@ -48,7 +49,7 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.id_columns import count_list_entries
+from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import may_have_large_pages
@@ -298,6 +299,8 @@ class FileColumns(NamedTuple):
     """As `fold_column_name` names them."""
     unmatched_patterns: dict[tuple[str, str], InputError]
     """See `narrow_settings`."""
+    stored_id_columns: list[StoredIdColumn]
+    """See `list_stored_id_columns`."""
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
@@ -310,7 +313,8 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
         has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
-        return FileColumns(names, has_rows, unselected_names, unmatched_patterns)
+        id_columns = list_stored_id_columns(table, divide_columns(names, settings)[1])
+        return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns)
 
 
 @dataclass(eq=False)

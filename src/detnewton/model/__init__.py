@@ -16,7 +16,7 @@ import msgspec
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.model.encoding import Encoding, IdField
+from detnewton.model.encoding import Encoding, IdField, has_typed_keys
 from detnewton.model.ids.coefficients import IdCoefficients
 
 if TYPE_CHECKING:  # NumPy is imported only when a model scores rows.
@@ -35,16 +35,18 @@ TYPED_FORMAT_VERSION = 4
 """Of a model with an `InputColumn.category_type`, which a version 3 reader ignores."""
 ID_FORMAT_VERSION = 5
 """Of a model with `Encoding.id_fields`, which a version 4 reader ignores."""
+TYPED_ID_FORMAT_VERSION = 6
+"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys."""
 
 
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
-        if not MODEL_FORMAT_VERSION <= self.format_version <= ID_FORMAT_VERSION:
+        if not MODEL_FORMAT_VERSION <= self.format_version <= TYPED_ID_FORMAT_VERSION:
             raise ValueError(
                 f"it has format_version {self.format_version}; "
-                f"this release reads {MODEL_FORMAT_VERSION} to {ID_FORMAT_VERSION}"
+                f"this release reads {MODEL_FORMAT_VERSION} to {TYPED_ID_FORMAT_VERSION}"
             )
 
 
@@ -103,7 +105,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     where: str | msgspec.UnsetType = msgspec.UNSET
     """The condition that selected the training rows. Evaluation applies it, and scoring does not."""
     format_version: int = MODEL_FORMAT_VERSION
-    """2 is raised to 3, 4 or 5 if the other fields require it."""
+    """2 is raised to 3, 4, 5 or 6 if the other fields require it."""
 
     def __post_init__(self) -> None:
         _FormatHeader(self.format_version)
@@ -116,7 +118,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if self.encoding is not None and any(column.category_type for column in self.encoding.columns):
             msgspec.structs.force_setattr(self, "format_version", TYPED_FORMAT_VERSION)
         if self.id_fields:
-            msgspec.structs.force_setattr(self, "format_version", ID_FORMAT_VERSION)
+            id_format_version = TYPED_ID_FORMAT_VERSION if has_typed_keys(self.id_fields) else ID_FORMAT_VERSION
+            msgspec.structs.force_setattr(self, "format_version", id_format_version)
         if self.ids and len(self.ids.id_counts) != len(self.id_fields):
             raise ValueError(f"ids has {len(self.ids.id_counts)} id_counts for {len(self.id_fields)} id_fields")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:

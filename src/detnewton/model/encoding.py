@@ -6,10 +6,12 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 
 import enum
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
+
+from detnewton.model.id_types import IdType
 
 
 class FeatureKind(enum.Enum):
@@ -69,7 +71,14 @@ class IdColumn(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True)
     vector_length: int = 0
     """If set, the cells are sparse vectors. Each index is an id, whose coefficient is multiplied by the element."""
     is_list: bool = False
-    """The setting `ids` names it, and it has a list type."""
+    """It has a list type. Without `id_type`, this is recorded only if the setting `ids` names it."""
+    id_type: IdType | None = None
+    """None for buckets, vectors and binary categories, and in a model of release 0.5.0."""
+
+    @property
+    def key_type(self) -> IdType | None:
+        """`id_type`, or None if release 0.5.0, which ignores that, computes the same keys from the training files."""
+        return None if self.id_type in (IdType.TEXT, IdType.INTEGER) else self.id_type
 
     @property
     def selected_name(self) -> str:
@@ -82,6 +91,18 @@ class IdField(msgspec.Struct, frozen=True):
 
     name: str
     columns: Annotated[tuple[IdColumn, ...], msgspec.Meta(min_length=1, max_length=2)]
+
+    def has_same_keys(self, other: "IdField") -> bool:
+        """Return whether the coefficients of either field apply to the keys of the other."""
+        own, others = (
+            [(column.name, column.edges, column.vector_length, column.key_type) for column in field.columns]
+            for field in (self, other)
+        )
+        return self.name == other.name and own == others
+
+
+def has_typed_keys(fields: Iterable[IdField]) -> bool:
+    return any(column.key_type for field in fields for column in field.columns)
 
 
 def list_id_columns(fields: Sequence[IdField]) -> list[IdColumn]:
@@ -119,7 +140,9 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_text_names(self) -> list[str]:
         """Return the columns that may hold text."""
-        columns = (item for item in list_id_columns(self.id_fields or ()) if item == IdColumn(item.name))
+        columns = (
+            item for item in list_id_columns(self.id_fields or ()) if item == IdColumn(item.name, id_type=item.id_type)
+        )
         return list(dict.fromkeys([*self.list_categorical_names(), *(column.name for column in columns)]))
 
     def list_numeric_names(self) -> list[str]:

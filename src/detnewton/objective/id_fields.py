@@ -2,17 +2,22 @@
 
 import re
 from collections import Counter
+from collections.abc import Collection
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.model.cell_text import fold_name
-from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
+from detnewton.model.encoding import CategoryType, Encoding, IdColumn, IdField, InputColumn
+from detnewton.model.id_types import IdType, StoredIdColumn
 from detnewton.objective.column_patterns import match_patterns
 
 _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
+_TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
+"""If files differ. Each of these types also reads the text that another file has for the same id."""
 
 
 def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[list[str], tuple[IdField, ...]]:
@@ -50,8 +55,39 @@ def _find_column(name: str, selected: dict[str, IdColumn]) -> IdColumn:
     return column
 
 
-def plan_encoding(selected_names: list[str], settings: DataSettings) -> tuple[list[str], Encoding | None]:
+def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColumn] | None) -> Encoding:
+    """Give each column of ids one type. A column that is also a feature follows that feature's type.
+
+    `stored_columns` are those of the newest snapshot's schemas. None keeps the untyped keys of release 0.5.0.
+    """
+    if stored_columns is None or not encoding.id_fields:
+        return encoding
+    features = {column.name: column for column in encoding.columns}
+
+    def assign_type(column: IdColumn) -> IdColumn:
+        if column.edges is not None or column.vector_length:
+            return column
+        stored = [item for item in stored_columns if fold_name(item.name) == fold_name(column.name)]
+        stored = [item for item in stored if item.name == column.name] or stored
+        types = {item.id_type for item in stored}
+        if (feature := features.get(column.name)) is None:
+            id_type = next((item for item in _TYPE_PRECEDENCE if item in types), IdType.TEXT)
+        elif feature.category_type is CategoryType.TEXT and IdType.BINARY in types:
+            return column  # A category's bytes are text, and never a UUID.
+        elif feature.category_type is CategoryType.TEXT:
+            id_type = IdType.TEXT
+        else:
+            id_type = IdType.INTEGER if types == {IdType.INTEGER} else IdType.NUMBER
+        return replace(column, id_type=id_type, is_list=column.is_list or any(item.is_list for item in stored))
+
+    fields = (replace(field, columns=tuple(map(assign_type, field.columns))) for field in encoding.id_fields)
+    return replace(encoding, id_fields=tuple(fields))
+
+
+def plan_encoding(
+    selected_names: list[str], settings: DataSettings, stored_columns: Collection[StoredIdColumn] | None
+) -> tuple[list[str], Encoding | None]:
     """Return the feature names and the encoding for `settings` that need no profile."""
     names, fields = divide_columns(selected_names, settings)
     encoding = Encoding(columns=tuple(map(InputColumn, names)), matches_values=True, id_fields=fields or UNSET)
-    return names, encoding if fields else None
+    return names, assign_id_types(encoding, stored_columns) if fields else None

@@ -1,17 +1,19 @@
 """Reads the columns of id fields from a span, for training and for `predict`."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 
 from detnewton.errors import CellError
 from detnewton.model.arrow_arrays import mask_column
-from detnewton.model.encoding import IdColumn
+from detnewton.model.encoding import IdColumn, IdField, list_id_columns
+from detnewton.model.id_types import IdType, StoredIdColumn
+from detnewton.model.ids.arrow_cells import choose_id_type
 from detnewton.model.ids.cells import IdCells
 from detnewton.model.ids.fields import FieldEntries, convert_id_column
 from detnewton.readers import cells
 from detnewton.readers.csv.header import ENCODING_ADVICE
-from detnewton.readers.table_file import RowSpan, read_column_parts
+from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
 
 def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
@@ -27,6 +29,17 @@ def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEn
             yield convert_id_column(column, stored)
         except CellError as error:
             raise cells.describe_cell(name, part, error.row_index, str(error)) from None
+
+
+def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[StoredIdColumn]:
+    """Return the columns of `fields` with the `id_type` and the `is_list` that the file's schema declares."""
+    columns = []
+    for column in list_id_columns(fields):
+        name = table.resolve_name(column.name)
+        data_type = table.vector_types.get(name) or table.schema.field(name).type
+        id_type = IdType.TEXT if table.is_text else choose_id_type(data_type)
+        columns.append(StoredIdColumn(column.name, id_type, pa.types.is_nested(data_type)))
+    return columns
 
 
 def _check_utf8(column: pa.ChunkedArray) -> None:

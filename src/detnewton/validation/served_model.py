@@ -82,7 +82,7 @@ def build_served_model(
     has_unknown_mean, id_files = not means.keys() >= set(absent), {}
     for field, arrays in zip(model.id_fields, model.get_id_arrays().values(), strict=False):
         names = {column.name for column in field.columns}
-        if field in (encoding.id_fields or ()):
+        if any(map(field.has_same_keys, encoding.id_fields or ())):
             continue
         is_in_files = unselected_names is None or file_names.issuperset(map(fold_column_name, names))
         if is_in_files and names.isdisjoint(spec.implied_columns):

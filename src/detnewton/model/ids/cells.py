@@ -3,22 +3,27 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import accumulate, chain
 from typing import Any, NamedTuple
+from uuid import UUID
 
 import numpy as np
 
 from detnewton.errors import CellError
-from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, canonicalize_category, format_cell
+from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, format_cell
 from detnewton.model.encoder import restore_float_type
-from detnewton.model.encoding import CategoryType
+from detnewton.model.id_types import IdType
+from detnewton.model.ids.identities import IDENTITY_RULES, IdentityRule
 from detnewton.model.ids.keys import hash_integers, hash_texts
 
 LIST_TYPES = list, tuple, set, frozenset, np.ndarray
 _CELL_TYPES = str, bytes, set, frozenset, dict
 """They are iterable, but are no columns."""
 _SEPARATOR = "\n"
+UNTYPED_UUID_CAUSE = (
+    "a model of release 0.5.0 does not record whether its UUIDs were text or bytes; cast them as in training"
+)
 
 
 class KeyHasher(NamedTuple):
@@ -53,25 +58,35 @@ class IdCells:
     """Row `i` has the entries from `offsets[i]` to `offsets[i + 1]`."""
     has_numbers: bool = False
     """Some cell was a number, so it has lost any leading zeros."""
+    rule: IdentityRule | None = None
+    """For texts. None stands for the rule of a column without an `id_type`."""
 
 
-def convert_cells(values: Any) -> IdCells:
+def convert_cells(values: Any, id_type: IdType | None = None) -> IdCells:
     """Convert a column. Raise `CellError` for an inexact number, and `TypeError` for a type that is no id."""
+    cells = _convert_container(id_type, values)
+    cells.rule = cells.rule or IDENTITY_RULES[id_type]
+    return cells
+
+
+def _convert_container(id_type: IdType | None, values: Any) -> IdCells:
     if type(values) is list:
-        return _convert_objects(values)
+        return _convert_objects(id_type, values)
     if isinstance(values, np.ndarray):
-        return _convert_array(values)
+        return _convert_array(id_type, values)
     if isinstance(values, _CELL_TYPES):
         raise TypeError(f"expected a cell for each row, got one {type(values).__name__}")
     if (arrow_values := find_arrow_array(values)) is not None:
-        return _import_arrow_converter()(arrow_values)
+        return _import_arrow_converter()(id_type, arrow_values)
     if isinstance(getattr(values, "dtype", None), np.dtype):
-        return _convert_array(np.asarray(getattr(values, "values", values)))
-    return _convert_objects(list(restore_float_type(values.tolist() if hasattr(values, "tolist") else values, values)))
+        return _convert_array(id_type, np.asarray(getattr(values, "values", values)))
+    return _convert_objects(
+        id_type, list(restore_float_type(values.tolist() if hasattr(values, "tolist") else values, values))
+    )
 
 
 @cache
-def _import_arrow_converter() -> Callable[[Any], IdCells]:
+def _import_arrow_converter() -> Callable[[IdType | None, Any], IdCells]:
     """An import statement for each column would take a microsecond."""
     from detnewton.model.ids.arrow_cells import convert_arrow_cells
 
@@ -87,13 +102,21 @@ def find_arrow_array(values: Any) -> Any:
     return values.to_arrow() if hasattr(type(values), "to_arrow") and str(values.dtype) != "Object" else None
 
 
-def _convert_array(values: np.ndarray) -> IdCells:
+def _convert_array(id_type: IdType | None, values: np.ndarray) -> IdCells:
     if values.ndim == 2:
-        return convert_lists(_convert_array, values.ravel(), np.arange(len(values) + 1) * values.shape[1])
+        return convert_lists(
+            partial(_convert_array, id_type), values.ravel(), np.arange(len(values) + 1) * values.shape[1]
+        )
     if values.ndim != 1 or values.dtype.kind in "mMV":
         raise TypeError(f"got an array of type {values.dtype} and shape {values.shape}")
+    if (
+        values.dtype.kind == "S"
+        and id_type in (IdType.BINARY, IdType.UUID)
+        and (np.char.str_len(values) < values.itemsize).any()
+    ):
+        raise TypeError(f"an array of type {values.dtype} drops the trailing NUL bytes of binary ids; use type object")
     if values.dtype.kind not in "iuf":
-        return _convert_objects(values.tolist())
+        return _convert_objects(id_type, values.tolist())
     return convert_numbers(np.asarray(values), None if type(values) is np.ndarray else ~np.ma.getmaskarray(values))
 
 
@@ -104,7 +127,7 @@ def convert_numbers(values: np.ndarray, is_valid: np.ndarray | None) -> IdCells:
         values = np.where(is_valid, values, 0)
         is_inexact = (values != np.rint(values)) | (np.abs(values) >= 2 ** (np.finfo(values.dtype).nmant + 1))
         if is_inexact.any():
-            _format_cell(index := int(is_inexact.argmax()), values[index])
+            _encode_cell(None, index := int(is_inexact.argmax()), values[index])
     has_numbers = bool(len(values) if is_valid is None else is_valid.any())
     integer_type = np.uint64 if values.dtype.kind == "u" else np.int64
     return IdCells(np.ascontiguousarray(values, integer_type), is_valid, has_numbers=has_numbers)
@@ -121,7 +144,7 @@ def convert_lists(convert_entries: Callable[[Any], IdCells], entries: Any, offse
     return cells
 
 
-def _convert_objects(cells: list[Any]) -> IdCells:
+def _convert_objects(id_type: IdType | None, cells: list[Any]) -> IdCells:
     with suppress(TypeError):
         return IdCells(_pack_texts(cells))
     types = set(map(type, cells))
@@ -131,35 +154,38 @@ def _convert_objects(cells: list[Any]) -> IdCells:
     if any(issubclass(cell_type, LIST_TYPES) for cell_type in types):
         lists = [cell if isinstance(cell, LIST_TYPES) else [cell] for cell in cells]
         offsets = np.array([0, *accumulate(map(len, lists))])
-        return convert_lists(_convert_objects, list(chain.from_iterable(lists)), offsets)
+        return convert_lists(partial(_convert_objects, id_type), list(chain.from_iterable(lists)), offsets)
     if types <= {str, type(None)}:
         return IdCells(_pack_texts([cell or "" for cell in cells]))
-    texts = [cell if type(cell) is str else _format_cell(index, cell) for index, cell in enumerate(cells)]
-    has_numbers = any(text and not isinstance(cell, str | bytes) for cell, text in zip(cells, texts, strict=True))
-    return IdCells(_pack_texts(texts), has_numbers=has_numbers)
+    parts = [_encode_cell(id_type, index, cell) for index, cell in enumerate(cells)]
+    has_numbers = any(
+        part and not isinstance(cell, str | bytes | UUID) for cell, part in zip(cells, parts, strict=True)
+    )
+    return IdCells(_pack_parts(parts), has_numbers=has_numbers)
 
 
-def _format_cell(index: int, cell: Any) -> str:
+def _encode_cell(id_type: IdType | None, index: int, cell: Any) -> bytes:
+    if isinstance(cell, bytes):
+        return cell
+    if isinstance(cell, UUID):
+        if id_type is None:
+            raise CellError(index, UNTYPED_UUID_CAUSE)
+        return cell.bytes if id_type is IdType.BINARY else str(cell).encode()
     try:
-        return _decode_text(cell) if isinstance(cell, bytes) else format_cell(cell)
+        return (cell if isinstance(cell, str) else format_cell(cell)).encode(errors="backslashreplace")
     except InexactCategoryError as error:
         raise CellError(index, f"it holds ids, but {error}: {CAST_ADVICE}") from None
-
-
-def _decode_text(content: bytes) -> str:
-    """Binary ids, such as 16-byte UUIDs, are not text, so none of their bytes is padding."""
-    try:
-        return content.decode()
-    except UnicodeDecodeError:
-        return f"\\x{content.hex()}"
 
 
 def _pack_texts(texts: list[str]) -> PackedTexts:
     content = (_SEPARATOR.join(texts) + _SEPARATOR).encode(errors="backslashreplace")
     if content.count(ord(_SEPARATOR)) == len(texts):
         return PackedTexts(content, len(texts))
-    parts = [text.encode(errors="backslashreplace") for text in texts]
-    return PackedTexts(b"".join(parts), len(texts), np.array([0, *accumulate(map(len, parts))]))
+    return _pack_parts([text.encode(errors="backslashreplace") for text in texts])
+
+
+def _pack_parts(parts: list[bytes]) -> PackedTexts:
+    return PackedTexts(b"".join(parts), len(parts), np.array([0, *accumulate(map(len, parts))]))
 
 
 def _join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
@@ -177,36 +203,39 @@ def _join_texts(parts: Sequence[Any]) -> tuple[Any, np.ndarray, np.ndarray]:
     return content, starts, stops
 
 
-def _compute_text_keys(parts: Sequence[PackedTexts], hasher: KeyHasher) -> np.ndarray:
+def _compute_text_keys(parts: Sequence[PackedTexts], rule: IdentityRule, hasher: KeyHasher) -> np.ndarray:
     """Python finds the identity of each distinct text that may differ from it."""
     content, starts, stops = _join_texts(parts)
     keys, is_irregular = hasher.hash_texts(content, starts, stops)
+    if not rule.keeps_regular_text:
+        is_irregular = stops > starts
     if is_irregular.any():
         content, distinct = bytes(content), dict[bytes, int]()
         bounds = zip(starts[is_irregular].tolist(), stops[is_irregular].tolist(), strict=True)
         indices = [distinct.setdefault(content[start:stop], len(distinct)) for start, stop in bounds]
-        identities = [canonicalize_category(_decode_text(text), CategoryType.TEXT) for text in distinct]
+        identities = list(map(rule.identify_cell, distinct))
         keys[is_irregular] = hasher.hash_texts(*_join_texts([_pack_texts(identities)]))[0][indices]
     return keys
 
 
 def compute_item_keys(columns: Sequence[IdCells], hasher: KeyHasher = NUMPY_HASHER) -> list[np.ndarray]:
     """Return the keys of each column's `items`. Columns of one type are hashed together, which saves NumPy calls."""
-    groups: dict[object, dict[int, Any]] = {}
+    groups: dict[tuple[object, IdentityRule | None], dict[int, Any]] = {}
     for index, column in enumerate(columns):
         items = column.items
-        groups.setdefault(items.bounds is None if isinstance(items, PackedTexts) else items.dtype.kind, {})[index] = (
-            items
-        )
+        if isinstance(items, PackedTexts):
+            groups.setdefault((items.bounds is None, column.rule or IDENTITY_RULES[None]), {})[index] = items
+        else:
+            groups.setdefault((items.dtype.kind, None), {})[index] = items
     results = {}
-    for kind, parts in groups.items():
-        arrays, is_text, start = list(parts.values()), isinstance(kind, bool), 0
-        if is_text:
-            keys = _compute_text_keys(arrays, hasher)
+    for (_, rule), parts in groups.items():
+        arrays, start = list(parts.values()), 0
+        if rule:
+            keys = _compute_text_keys(arrays, rule, hasher)
         else:
             keys = hasher.hash_integers(np.concatenate(arrays) if len(arrays) > 1 else arrays[0])
         for index, part in parts.items():
-            results[index] = keys[start : (start := start + (part.text_count if is_text else len(part)))]
+            results[index] = keys[start : (start := start + (part.text_count if rule else len(part)))]
             if (is_valid := columns[index].is_valid) is not None:
                 results[index] *= is_valid
     return [results[index] for index in range(len(columns))]

@@ -77,4 +77,4 @@ def convert_id_column(column: IdColumn, values: Any) -> IdCells | FieldEntries:
         from detnewton.model.ids.sparse_vectors import convert_vectors
 
         return convert_vectors(values, column.vector_length)
-    return convert_cells(values)
+    return convert_cells(values, column.id_type)

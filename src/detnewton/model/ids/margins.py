@@ -29,6 +29,8 @@ class IdScorer:
         self.term_set = TermSet([NumericTerm(column.name, 0.0) for column in self.columns])
         """It selects `columns` from a table."""
         self.scalar_columns = {IdColumn(field.name) for field in fields}.intersection(self.columns)
+        """Those that are known to have had one id in each training row."""
+        self.scalar_columns.update(column for column in self.columns if column.id_type and not column.is_list)
         self._coefficients, self._load_functions = coefficients, load_functions
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
 
@@ -56,6 +58,14 @@ class IdScorer:
                     f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
                     "read the column as text"
                 )
+        for column, item in converted.items():
+            if (
+                item.offsets is not None
+                and column.id_type
+                and not column.is_list
+                and np.diff(item.offsets).max(initial=0) > 1
+            ):
+                raise InputError(f"column {column.name!r} has a list of ids, but had one id in each training row")
         items = next((item.items for item in cells.values()), ())
         hasher = self._choose_functions(items.text_count if isinstance(items, PackedTexts) else len(items)).hasher
         keys = iter(compute_item_keys(list(cells.values()), hasher))
@@ -92,7 +102,9 @@ class IdScorer:
         if len(cells) != len(columns) or any(np.ndim(cell) for cell in cells):
             raise InputError(f"field {field_name!r} needs {len(columns)} scalar values, got {list(cells)}")
         values = {
-            IdColumn(column.name, column.edges): [cell] if column.edges is None else np.array([cell], float)
+            IdColumn(column.name, column.edges, id_type=column.id_type): [cell]
+            if column.edges is None
+            else np.array([cell], float)
             for column, cell in zip(columns, cells, strict=True)
         }
         first, *others = self.convert_columns(values)

@@ -25,6 +25,7 @@ from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.id_optimizer.task import IdTask
 from detnewton.id_optimizer.worker_step import IdWorkerStep
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.inventory import Listing
@@ -122,7 +123,7 @@ class SplitHost:
             AllocatedSplit(split, age, is_speculative=False) for age, group in enumerate(groups) for split in group
         ]
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
-        self._allocate_splits(sources, _plan_columns(names, settings))
+        self._allocate_splits(sources, _plan_columns(names, settings, listing.stored_id_columns))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
 
@@ -333,8 +334,10 @@ class _HessianCache:
         self.source_id = 0
 
 
-def _plan_columns(names: list[str], settings: DataSettings) -> ColumnKey:
-    names, encoding = plan_encoding(names, settings)
+def _plan_columns(
+    names: list[str], settings: DataSettings, stored_id_columns: list[StoredIdColumn] | None
+) -> ColumnKey:
+    names, encoding = plan_encoding(names, settings, stored_id_columns)
     return ColumnKey(settings, tuple(sorted(names)), encoding)
 
 
@@ -343,7 +346,7 @@ def _predict_columns(assignment: Assignment, previous: ColumnKey | None) -> Colu
     settings = assignment.data_settings
     if assignment.feature_names and not settings.needs_encoding:
         with suppress(DetnewtonError):  # The leader gets the same error.
-            return _plan_columns(assignment.feature_names, settings)
+            return _plan_columns(assignment.feature_names, settings, assignment.stored_id_columns)
     return previous if previous and previous.settings == settings else None
 
 

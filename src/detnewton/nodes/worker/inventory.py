@@ -23,6 +23,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.loading.feature_names import find_feature_names, select_schema_files
 from detnewton.loading.split_reader import read_feature_names
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError, EmptyShardError, translate_read_errors
 from detnewton.training.retrain.messages import Assignment, WorkerIdentity
@@ -46,6 +47,7 @@ class Listing:
     snapshots: dict[str, SnapshotListing] = field(default_factory=dict)
     feature_names: list[str] | None = None
     unselected_names: list[str] = field(default_factory=list)
+    stored_id_columns: list[StoredIdColumn] = field(default_factory=list)
     schema_paths: list[str] = field(default_factory=list)
     """As in `Inventory`."""
     row_group_byte_count: int = 0
@@ -134,13 +136,16 @@ class Storage:
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
             listing.schema_paths, listing.unselected_names = previous.schema_paths, previous.unselected_names
+            listing.stored_id_columns = previous.stored_id_columns
             listing.feature_names, listing.row_group_byte_count = previous.feature_names, previous.row_group_byte_count
         elif assignment.needs_feature_names and newest.files:
             counted_files = {path: file.count_reads(self.count_bytes) for path, file in newest.files.items()}
             files = list(counted_files.values())
             try:
                 selected = select_schema_files(files, lambda file: file.size, assignment.data_settings)
-                names, listing.unselected_names = find_feature_names(selected, assignment.data_settings)
+                names, listing.unselected_names, listing.stored_id_columns = find_feature_names(
+                    selected, assignment.data_settings
+                )
                 paths = _iterate_schema_paths(counted_files, names, assignment.data_settings)
                 listing.feature_names, listing.schema_paths = names, list(islice(paths, _SCHEMA_PATH_COUNT))
             except DetnewtonError as error:

@@ -213,6 +213,7 @@ class WorkerSlot:
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
                 unselected_names=listing.unselected_names,
+                stored_id_columns=listing.stored_id_columns,
                 schema_paths=listing.schema_paths,
                 row_group_byte_count=listing.row_group_byte_count,
                 thread_count=self._pipeline.thread_count,

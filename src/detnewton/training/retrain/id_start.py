@@ -36,8 +36,12 @@ def add_id_state(
 
 
 def _select_ids(model: Model | None, fields: tuple[IdField, ...]) -> Mapping[str, FieldCoefficients]:
-    """A field of the same name may have other bucket edges, and so other ids."""
+    """A field of the same name may have other bucket edges or another id type, and so other ids."""
     if model is None or not model.ids:
         return {}
     arrays = model.get_id_arrays()
-    return {field.name: FieldCoefficients(*arrays[field.name]) for field in fields if field in model.id_fields}
+    return {
+        field.name: FieldCoefficients(*arrays[field.name])
+        for field in fields
+        if any(map(field.has_same_keys, model.id_fields))
+    }

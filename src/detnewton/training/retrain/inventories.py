@@ -10,6 +10,7 @@ import numpy as np
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.settings import TimingSettings
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.column_patterns import merge_columns
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.workers import Worker
@@ -87,6 +88,17 @@ def find_unselected_names(window: Window, workers: Collection[Worker]) -> set[st
         return set(window.unselected_names)
     inventories = [worker.inventory for worker in workers if worker.inventory and _get_verified_names(worker)]
     return {name for inventory in inventories for name in inventory.unselected_names} if inventories else None
+
+
+def find_stored_id_columns(window: Window, workers: Collection[Worker]) -> list[StoredIdColumn]:
+    if window.stored_id_columns is not None:
+        return window.stored_id_columns
+    inventories = [worker.inventory for worker in workers if worker.inventory and _get_verified_names(worker)]
+    return list(dict.fromkeys(column for inventory in inventories for column in inventory.stored_id_columns or ()))
+
+
+def ignores_id_types(worker: Worker) -> bool:
+    return worker.inventory is not None and worker.inventory.stored_id_columns is None
 
 
 def _get_verified_names(worker: Worker) -> list[str] | None:

@@ -24,8 +24,9 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
-from detnewton.model.encoding import Encoding
-from detnewton.objective.id_fields import plan_encoding
+from detnewton.model.encoding import Encoding, has_typed_keys
+from detnewton.model.id_types import StoredIdColumn
+from detnewton.objective.id_fields import assign_id_types, plan_encoding
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.training.retrain.commit import ClosedRound, CommitDraft
@@ -42,7 +43,12 @@ from detnewton.training.retrain.instructions import (
     Reply,
     SaveRegistrations,
 )
-from detnewton.training.retrain.inventories import choose_feature_names, find_unselected_names
+from detnewton.training.retrain.inventories import (
+    choose_feature_names,
+    find_stored_id_columns,
+    find_unselected_names,
+    ignores_id_types,
+)
 from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import Assignment
 from detnewton.training.retrain.pilot_exchanges import PilotExchanges, is_pilot_possible
@@ -131,6 +137,7 @@ class RetrainMachine:
             slot=planner.slot,
             priority=start.priority,
             feature_names=start.window.feature_names,
+            stored_id_columns=start.window.stored_id_columns,
             half_life=settings.half_life,
             snapshot_ages=start.spec.snapshot_ages,
             number=planner.start_retrain(),
@@ -150,6 +157,10 @@ class RetrainMachine:
         registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
         comparisons = list(map(planner.create_comparison, catalogs, registries))
         self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
+        encodings = (
+            item.encoding for item in (start.published_model, self._parent and self._parent.checkpoint) if item
+        )
+        self.members.has_typed_keys = any(has_typed_keys(item.id_fields or ()) for item in encodings if item)
         self._copies = self.members.copies
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
@@ -307,6 +318,7 @@ class RetrainMachine:
             model = self._start.published_model or self._start.initial_model
             previous = self._parent.checkpoint if self._parent else model
             encoding = profiles.build_encoding(previous.encoding if previous else None)
+            encoding = assign_id_types(encoding, self._find_stored_id_columns())
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
             profiles.record_late_files(self._late_files)
@@ -373,7 +385,7 @@ class RetrainMachine:
                 members.profiles = ProfileRound(supervisor, self.assignment, names, awaited_splits, now)
                 self._broadcast_profile_request(members.profiles)
                 return
-            self._parent = self._create_parent(*plan_encoding(names, table.settings))
+            self._parent = self._create_parent(*plan_encoding(names, table.settings, self._find_stored_id_columns()))
         checkpoint = self._parent.checkpoint
         if resumed:
             supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
@@ -405,12 +417,21 @@ class RetrainMachine:
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
+    def _find_stored_id_columns(self) -> list[StoredIdColumn] | None:
+        """Return None while nodes of release 0.5.0 take part, so that all nodes compute that release's keys."""
+        window, workers = self._start.window, self.members.workers.values()
+        has_old_worker = any(worker.is_connected and ignores_id_types(worker) for worker in workers)
+        if (has_old_worker or not window.supports_id_types) and not self.members.has_typed_keys:
+            return None
+        return find_stored_id_columns(window, workers)
+
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
         if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
             raise InputError(conflict)
+        self.members.has_typed_keys |= has_typed_keys(encoding.id_fields or () if encoding else ())
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)

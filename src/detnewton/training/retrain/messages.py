@@ -17,6 +17,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSummary
 from detnewton.id_optimizer.sums import IdSums
 from detnewton.model.encoding import Encoding
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.corrections import Correction
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
@@ -57,6 +58,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     priority: int = 0
     feature_names: list[str] | None = None
     """As in `Window`. A worker that loads a split for another retrain decodes these columns too."""
+    stored_id_columns: list[StoredIdColumn] | None = None
+    """As in `Window`."""
     half_life: float | None = None
     snapshot_ages: tuple[int, ...] = ()
     """`RetrainSpec.snapshot_ages`"""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import FileEntry, Split, SplitSize
+from detnewton.model.id_types import StoredIdColumn
 
 PROGRESS_INTERVAL_SECONDS = 0.2
 """A busy worker reports at this interval, or at a multiple of it in a large cluster."""
@@ -43,6 +44,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     """Of its files of the newest snapshot, if the assignment asks for them."""
     unselected_names: list[str] = []
     """The other columns of those files, as `fold_column_name` names them."""
+    stored_id_columns: list[StoredIdColumn] | None = None
+    """The types of their columns of ids. None if the worker or its relay runs release 0.5.0, which ignores id types."""
     schema_paths: list[str] = []
     """Files that have `feature_names`. If they are copies, one of them must be verified."""
     row_group_byte_count: int = 0

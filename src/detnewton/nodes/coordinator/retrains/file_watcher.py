@@ -16,6 +16,7 @@ from detnewton.formats.catalog import Window
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.loading.feature_names import find_feature_names, select_schema_files
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.nodes.coordinator.inputs.listing import (
     SLOW_LISTING_SECONDS,
     build_attempt_spec,
@@ -30,6 +31,7 @@ from detnewton.nodes.coordinator.inputs.stored_window import RestoredSnapshot
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.storage.consensus.compatibility import ID_TYPES_CLUSTER_VERSION
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits."""
@@ -214,7 +216,7 @@ class FileWatcher:
     async def _build_window(self, listing: WindowListing) -> Window:
         spec, entries = build_attempt_spec(self._retrain, listing), listing.snapshots[0].files.entries
 
-        def read_feature_names() -> tuple[list[str], list[str]]:
+        def read_feature_names() -> tuple[list[str], list[str], list[StoredIdColumn]]:
             selected = select_schema_files(entries, lambda entry: entry.byte_count, spec.settings)
             files = [data_listing.locate_file(self._location, spec.snapshot, entry) for entry in selected]
             return find_feature_names(files, spec.settings.get_data_settings())
@@ -226,19 +228,21 @@ class FileWatcher:
             file = data_listing.locate_file(self._location, spec.snapshot, largest)
             return data_listing.measure_row_group(file, spec.settings)
 
-        names, unselected_names, byte_count = list[str](), list[str](), 0
+        names, unselected_names, id_columns, byte_count = list[str](), list[str](), list[StoredIdColumn](), 0
         with suppress(Exception):  # The workers then read the files, and report the cause.
             async with asyncio.timeout(SCHEMA_TIMEOUT_SECONDS):
-                (names, unselected_names), byte_count = await asyncio.gather(
+                (names, unselected_names, id_columns), byte_count = await asyncio.gather(
                     run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
                 )
         if not names and listing.snapshots[0].catalog.has_declared_files:  # No worker lists them.
-            names, unselected_names = await run_in_daemon_thread(read_feature_names)
+            names, unselected_names, id_columns = await run_in_daemon_thread(read_feature_names)
         catalogs = [snapshot.catalog for snapshot in listing.snapshots]
         return Window(
             catalogs=catalogs,
             feature_names=names or None,
             unselected_names=unselected_names if names else None,
+            stored_id_columns=id_columns if names else None,
+            supports_id_types=self._term.log.get_cluster_version() >= ID_TYPES_CLUSTER_VERSION,
             row_group_byte_count=byte_count,
             site_readers=self._term.config.snapshots.site_readers,
         )
