@@ -1,8 +1,9 @@
 """Atomic file replacement, and durable directories."""
 
+import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from detnewton.errors import InputError
@@ -31,6 +32,21 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_path(directory.parent)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[bool]:
+    """Wait for an exclusive advisory lock, and yield True. Yield False if `directory` cannot be opened or locked."""
+    with ExitStack() as stack:
+        try:
+            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        except OSError:
+            is_locked = False
+        else:
+            is_locked = True
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child keeps the descriptor open.
+        yield is_locked
 
 
 @contextmanager

@@ -6,6 +6,8 @@ import pickle
 import shutil
 import subprocess
 import sys
+import threading
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -17,6 +19,7 @@ from scipy import sparse
 
 from detnewton import InputError, Model
 from detnewton.evaluation.predictions import score_file
+from detnewton.files import write_atomically
 from detnewton.formats.settings import DataSettings, TrainingSettings
 from detnewton.loading.chunks import summarize_split
 from detnewton.loading.id_blocks import SnapshotDictionaries
@@ -251,6 +254,63 @@ def test_saving_removes_only_the_replaced_file_that_no_copy_names(tmp_path):
     Model.load(path).save(path)
     assert {item.name for item in tmp_path.glob("*.bin")} == {models[0].ids.file_name, models[2].ids.file_name}
     np.testing.assert_array_equal(mapped.compute_margins(FLAT_TABLE), models[1].compute_margins(FLAT_TABLE))
+
+
+def test_saving_a_dense_model_removes_the_replaced_file(tmp_path, trained):
+    trained[0].save(path := tmp_path / "model.json")
+    msgspec.structs.replace(trained[0], ids=msgspec.UNSET, encoding=None, format_version=1).save(path)
+    assert list(tmp_path.iterdir()) == [path]
+
+
+def test_concurrent_save_keeps_the_file_of_a_model_that_is_being_saved(tmp_path, monkeypatch):
+    loaded = load_chunks(write_table(FLAT_TABLE, tmp_path / "a.csv"), FLAT_SETTINGS)
+    previous, current = (build_random_model(*loaded, seed)[0] for seed in range(2))
+    previous.save(tmp_path / "current.json")
+    replacement = threading.Thread(target=current.save, args=[tmp_path / "current.json"])
+
+    def write_file(path, content):
+        if path.name == "previous.json":  # Its coefficient file is written, but no JSON protects that yet.
+            replacement.start()
+            replacement.join(1)
+        write_atomically(path, content)
+
+    monkeypatch.setattr("detnewton.model.write_atomically", write_file)
+    previous.save(tmp_path / "previous.json")
+    replacement.join()
+    assert (Model.load(tmp_path / "previous.json"), Model.load(tmp_path / "current.json")) == (previous, current)
+
+
+def test_one_row_may_have_structs_vector_elements_and_a_sparse_matrix(tmp_path):
+    ages, codes = TABLE["price"].to_pylist(), [[index % 3, 7] for index in range(len(TABLE))]
+    table = TABLE.select(["label", "topics", "hashed"]).append_column("user", [[{"age": age} for age in ages]])
+    table, path = table.append_column("codes", [codes]), tmp_path / "a.parquet"
+    for id_names, excluded in (("topics",), ("hashed", "codes")), (("topics", "codes[0]"), ()):
+        settings = DataSettings(ids=id_names, exclude=excluded)
+        model, margins = build_random_model(*load_chunks(write_table(table, path), settings))
+        for index, row in enumerate(table[1:20].to_pylist(), 1):
+            vector = row["hashed"]
+            arrays = vector["values"], vector["indices"], [0, len(vector["values"])]
+            matrix = sparse.csr_array(arrays, shape=(1, VECTOR_LENGTH))
+            for rows in row, pd.Series(row), row | {"hashed": matrix}:
+                np.testing.assert_allclose(
+                    model.compute_margins(rows), margins[index : index + 1], atol=1e-6, strict=True
+                )
+
+
+def test_cross_of_long_lists_is_scored_in_bounded_memory(tmp_path):
+    lists = np.random.default_rng(0).integers(30, size=(2, 50, 60)).tolist()
+    table = pa.table({"label": [0, 1] * 25, "left": lists[0], "right": lists[1]})
+    settings = DataSettings(ids=("left", "right"), cross=("left:right",))
+    model, margins = build_random_model(*load_chunks(write_table(table, tmp_path / "a.parquet"), settings))
+    rows = pa.concat_tables([table] * 40).combine_chunks()  # 7.2 million pairs, whose keys alone take 58 MB.
+    model.compute_margins(table)
+    tracemalloc.start()
+    try:
+        actual, (_, peak_byte_count) = model.compute_margins(rows), tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    np.testing.assert_allclose(actual, np.tile(margins, 40), atol=1e-9)
+    assert peak_byte_count < 50e6
 
 
 def test_scoring_ids_imports_only_numpy(tmp_path):

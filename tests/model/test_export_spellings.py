@@ -17,6 +17,7 @@ COLUMNS = {
     "text": InputColumn(
         "x", (*TEXTS, "007", "8", "01.1", "1.1", "1.10", "7.50"), True, category_type=CategoryType.TEXT
     ),
+    "padded text": InputColumn("x", (" news ", " sport "), category_type=CategoryType.TEXT),
     "integer": InputColumn("x", INTEGERS, True, category_type=CategoryType.INTEGER),
     "boolean": InputColumn("x", ("No", "Yes"), category_type=CategoryType.BOOLEAN),
     "no category": InputColumn("x", (), category_type=CategoryType.TEXT),

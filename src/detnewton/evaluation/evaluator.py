@@ -78,7 +78,10 @@ def evaluate_files(
         if baseline:
             report = replace(report, baseline=compute_metrics(statistics[1]), difference=compare_all_rows(rows))
         if segment_columns:
-            report = replace(report, segments=evaluate_segments(rows, segment_index.list_values()))
+            indices, values = segment_index.merge_segments(model.encoding)
+            if len(values) < len(indices):
+                rows.renumber_segments(indices)
+            report = replace(report, segments=evaluate_segments(rows, values))
     return report
 
 

@@ -31,8 +31,17 @@ class ScoredRows:
         for block in self.read_blocks():
             for index, histogram in enumerate(histograms):
                 block["bins"][:, index] = histogram.find_bins(block["margins"][:, index])
-            self._file.seek(self._file.tell() - block.nbytes)
-            self._file.write(block.data)
+            self._rewrite_block(block)
+
+    def renumber_segments(self, indices: np.ndarray) -> None:
+        """Replace each `segment` with its item of `indices`."""
+        for block in self.read_blocks():
+            block["segment"] = indices[block["segment"]]
+            self._rewrite_block(block)
+
+    def _rewrite_block(self, block: np.ndarray) -> None:
+        self._file.seek(self._file.tell() - block.nbytes)
+        self._file.write(block.data)
 
     def read_blocks(self) -> Iterator[np.ndarray]:
         self._file.seek(0)

@@ -9,8 +9,10 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.errors import InputError, format_names
-from detnewton.model.cell_text import MISSING_CATEGORY
+from detnewton.model.categories import find_representatives
+from detnewton.model.cell_text import fold_name
 from detnewton.model.encoder import restore_float_type
+from detnewton.model.encoding import Encoding
 from detnewton.readers import cells
 from detnewton.readers.segment_columns import format_segment_value
 from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
@@ -53,10 +55,19 @@ class SegmentIndex:
             raise InputError(f"--by {format_names(self.column_names)} gives over {MAX_SEGMENT_COUNT} segments")
         return indices[row_indices]
 
-    def list_values(self) -> list[dict[str, str | None]]:
-        """Return each segment's value by column. That of a missing cell is None."""
-        texts = [None if text == MISSING_CATEGORY else text for text in self._codes_by_text]
-        return [dict(zip(self.column_names, map(texts.__getitem__, key), strict=True)) for key in self._segment_indices]
+    def merge_segments(self, encoding: Encoding | None) -> tuple[np.ndarray, list[dict[str, str | None]]]:
+        """Return the final index of each result of `read_segments`, and each final segment's value by column.
+
+        A column has its type in `encoding`, or else the type that all its values show. A missing cell's value is None.
+        """
+        types = {fold_name(column.name): column.category_type for column in (encoding.columns if encoding else ())}
+        texts, columns = list(self._codes_by_text), []
+        for name, codes in zip(self.column_names, zip(*self._segment_indices, strict=True), strict=True):
+            representatives = find_representatives({texts[code] for code in codes}, types.get(fold_name(name)))
+            columns.append([representatives[texts[code]] or None for code in codes])
+        merged: dict[tuple[str | None, ...], int] = {}
+        indices = np.array([merged.setdefault(key, len(merged)) for key in zip(*columns, strict=True)])
+        return indices, [dict(zip(self.column_names, key, strict=True)) for key in merged]
 
     def _read_codes(self, span: RowSpan, name: str) -> np.ndarray:
         parts = []

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from detnewton.errors import InputError
-from detnewton.files import write_atomically
+from detnewton.files import lock_directory, write_atomically
 from detnewton.model.encoding import Encoding, IdField, has_typed_keys
 from detnewton.model.ids.coefficients import IdCoefficients
 
@@ -201,16 +201,19 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace `path` atomically and durably. The file of id coefficients, if any, is written beside it first.
 
-        The replaced model's file is then removed, unless other JSON in that directory names it.
+        The replaced model's file is then removed, unless other JSON in that directory names it. Saves to one
+        directory exclude each other; on a file system that cannot lock a directory, nothing is removed.
         """
-        replaced, directory = None, Path(os.path.realpath(path)).parent
-        if self.ids:
+        directory = Path(os.path.realpath(path)).parent
+        with lock_directory(directory) as is_locked:
+            replaced = None
             with suppress(InputError):
                 replaced = Path(path).is_file() and self._read_json(path).ids
-            write_atomically(directory / self.ids.file_name, self.ids.get_table().content)
-        write_atomically(Path(path), self.encode_json())
-        if replaced:
-            replaced.remove_unused_file(directory)
+            if self.ids:
+                write_atomically(directory / self.ids.file_name, self.ids.get_table().content)
+            write_atomically(Path(path), self.encode_json())
+            if replaced and is_locked:
+                replaced.remove_unused_file(directory)
 
     def add_ids(self, arrays: Mapping[str, tuple[np.ndarray, np.ndarray]], **values: Any) -> Model:
         """Return the model with id coefficients. The arguments are those of `IdCoefficients.from_arrays`."""

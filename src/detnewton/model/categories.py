@@ -4,6 +4,7 @@
 Two cells are one category if and only if their identities are equal.
 """
 
+import json
 import re
 import unicodedata
 from collections.abc import Collection
@@ -103,3 +104,22 @@ def resolve_category_type(spellings: Collection[str]) -> CategoryType:
     if not identities.difference(_BOOLEAN_LITERALS, _BOOLEAN_LITERALS.values(), *pairs):
         return CategoryType.BOOLEAN
     return CategoryType.INTEGER if all(map(_INTEGER.fullmatch, identities)) else CategoryType.TEXT
+
+
+def find_representatives(texts: Collection[str], category_type: CategoryType | None = None) -> dict[str, str]:
+    """Map each text identity of one column to one of those that are the same category, or to `MISSING_CATEGORY`.
+
+    Without `category_type`, the type is that which `texts` would have in training.
+    """
+    category_type, identities = category_type or resolve_category_type(texts), {}
+    for text in sorted(texts, key=lambda text: (len(text), text)):
+        try:
+            identities[text] = canonicalize_category(text, category_type)
+        except InexactCategoryError:
+            identities[text] = text
+    representatives = {MISSING_CATEGORY: MISSING_CATEGORY}
+    return {text: representatives.setdefault(identity, text) for text, identity in identities.items()}
+
+
+def format_segment_name(column_name: str, text: str) -> str:
+    return f"{column_name}={json.dumps(text, ensure_ascii=False)}"

@@ -149,20 +149,19 @@ def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
 def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", term_set: TermSet, rows: Any) -> np.ndarray:
     if (column_names := _get_column_names(rows)) is None:
         raise InputError("the model has id fields, so rows must have named columns: pass a data frame or a mapping")
-    stored = _select_columns(id_scorer.term_set, rows, column_names, scorer.vector_lengths)
-    values = dict(zip(id_scorer.columns, stored, strict=True))
     products = _multiply_table(scorer, term_set, rows, column_names) if term_set.terms else None
     # A list is one row's cell only beside a scalar. Otherwise it is a column.
     is_single_row = (products is None or len(products) == 1) and (
-        any(map(_is_scalar, [*stored, *(rows[name] for name in term_set.names if name in rows)]))
+        _has_scalar(rows, [*id_scorer.term_set.names, *term_set.names])
         if isinstance(rows, Mapping)
         else _is_single_row(rows, [])
     )
-    for column, term in zip(id_scorer.columns, id_scorer.term_set.terms, strict=True):
+    stored = _select_columns(id_scorer.term_set, rows, column_names, scorer.vector_lengths, is_single_row or None)
+    values = dict(zip(id_scorer.columns, stored, strict=True))
+    for (column, cell), term in zip(values.items(), id_scorer.term_set.terms, strict=True):
         if column.edges is not None:
-            values[column] = _convert_column(scorer.decimal_comma_columns, {}, term, values[column])
-        elif is_single_row:
-            cell = values[column]
+            values[column] = _convert_column(scorer.decimal_comma_columns, {}, term, cell)
+        elif is_single_row and not _is_column_of_one_row(column.name, cell, column_names):
             values[column] = [cell.to_pylist() if hasattr(cell, "to_pylist") else cell]
     columns = id_scorer.convert_columns(values)
     row_count = columns[0].row_count if products is None else len(products)
@@ -173,6 +172,21 @@ def _multiply_id_table(scorer: Scorer, id_scorer: "IdScorer", term_set: TermSet,
             raise InputError(f"column {column.name!r} must have {row_count} rows, got {entries.row_count}")
     margins = id_scorer.compute_margins(columns)
     return margins if products is None else margins + products
+
+
+def _has_scalar(rows: Mapping[Any, Any], names: list[str]) -> bool:
+    """Return whether one of the columns or struct fields `names` is a scalar. They are matched as in a file."""
+    if any(_is_scalar(rows[name]) for name in names if name in rows):
+        return True
+    absent_names = {fold_name(name) for name in names if name not in rows}
+    columns = {**rows, **_select_struct_fields(rows, rows.keys(), names)} if absent_names else {}
+    return any(_is_scalar(values) for name, values in columns.items() if fold_name(str(name)) in absent_names)
+
+
+def _is_column_of_one_row(name: str, values: Any, column_names: list[Any]) -> bool:
+    """Return whether a single row's `values` are a SciPy matrix, or an element that was selected from a vector."""
+    is_element = name not in column_names and parse_element_name(name) is not None and not _is_scalar(values)
+    return is_element or hasattr(values, "tocsr")
 
 
 def _is_scalar(values: Any) -> bool:
@@ -231,7 +245,11 @@ def _convert_arrow_numbers(terms: Sequence[Term], columns: list[Any]) -> list[An
 
 
 def _select_columns(
-    term_set: TermSet, rows: Any, column_names: list[Any], vector_lengths: Mapping[str, int]
+    term_set: TermSet,
+    rows: Any,
+    column_names: list[Any],
+    vector_lengths: Mapping[str, int],
+    is_single_row: bool | None = None,
 ) -> list[Any]:
     """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
     terms, names, present = term_set.terms, term_set.names, set(column_names)
@@ -265,7 +283,9 @@ def _select_columns(
     vector_names = {stored_names[key] for key in element_indexes}
     vectors = {}
     if vector_names:
-        is_single_row = _is_single_row(rows, [name for name in stored_names.values() if name not in vector_names])
+        is_single_row = is_single_row or _is_single_row(
+            rows, [name for name in stored_names.values() if name not in vector_names]
+        )
         typed_terms = (term for term in terms if isinstance(term, CategoryTerm) and term.column.category_type)
         typed_names = {stored_names[term.name] for term in typed_terms}
         for name in vector_names:

@@ -1,12 +1,11 @@
 """Reads the columns of the setting `segments`, which the release gate checks by value."""
 
-import json
 from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
 
-from detnewton.model.categories import InexactCategoryError, canonicalize_category, format_cell
+from detnewton.model.categories import InexactCategoryError, canonicalize_category, format_cell, format_segment_name
 from detnewton.model.encoding import CategoryType
 from detnewton.numerics.split_rows import SegmentColumn
 from detnewton.readers import cells
@@ -29,7 +28,7 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         texts = list(map(format_segment_value, kept_values))
         codes = np.full(len(counts), len(texts), np.uint8)
         codes[sorted(kept_indices)] = np.arange(len(texts))
-        names = [f"{name}={json.dumps(text[:_MAX_VALUE_LENGTH], ensure_ascii=False)}" for text in texts]
+        names = [format_segment_name(name, text[:_MAX_VALUE_LENGTH]) for text in texts]
         row_codes = codes[indices]
         if (is_selected := part.is_selected) is not None:
             row_codes[~is_selected] = len(texts)

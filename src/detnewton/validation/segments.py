@@ -3,8 +3,10 @@
 A segment is the rows with one value of a 0/1 feature or of a `segments` column, or all the other rows.
 """
 
+import json
 import math
 import re
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,6 +14,7 @@ import numpy as np
 
 from detnewton.formats.reports import FailedCheck, GateMeasure
 from detnewton.formats.settings import TrainingSettings
+from detnewton.model.categories import find_representatives, format_segment_name
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.optimizer.statistics.segment_sums import SegmentSums
 from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
@@ -27,6 +30,7 @@ _MAX_GROWTH_RATIO = 10.0
 """A segment whose share of the rows has grown by more counts as new."""
 _MAX_CLICK_RATIO = 4.0
 """Of actual to expected clicks, in a segment in which most rows are clicks."""
+_VALUE_NAME = re.compile(r'(.+?)=("(?:[^"\\\x00-\x1f]|\\["\\bfnrt]|\\u[0-9a-f]{4})*")')
 _CATEGORY_NAME = re.compile(r'(.+?)=(?:".*"|other|missing)')
 _CONTRACTION = 1 / 168
 """Each accepted snapshot moves a lowest click rate this share of the way to its own, so that old extremes expire."""
@@ -62,9 +66,13 @@ class _Levels(NamedTuple):
 
 
 def measure_segments(sums: SegmentSums, feature_names: Sequence[str], sampling_rate: float) -> Segments:
-    names = [*(feature_names[int(column)] for column in sums.columns), *sums.names]
-    indices = {name: index for index, name in enumerate(names, 1)}
-    values = sums.get_values()
+    values, first_index = sums.get_values(), 1 + len(sums.columns)
+    indices = {feature_names[int(column)]: index for index, column in enumerate(sums.columns, 1)}
+    named_indices: dict[str, int] = {}
+    for index, name in enumerate(_unify_spellings(sums.names), first_index):
+        if named_indices.setdefault(name, index) != index:
+            values[named_indices[name]] += values[index]
+    indices |= named_indices
     members = values[list(indices.values())]
     weights, clicks, *residuals = np.vstack([members, values[0] - members[::-1]]).T
     clicks = np.maximum(clicks, 0.0)
@@ -73,6 +81,20 @@ def measure_segments(sums: SegmentSums, feature_names: Sequence[str], sampling_r
     names += [f"not {name}" if "=" in name else f"{name}=0" for name in reversed(indices)]
     impressions = clicks + (weights - clicks) / sampling_rate
     return Segments(names, weights, clicks, fitted_clicks, predicted_clicks, impressions, sums.max_click_weight)
+
+
+def _unify_spellings(names: list[str]) -> list[str]:
+    """Give one name to the values of a `segments` column that are one category, such as true and 1 in a flag."""
+    pairs = [(match[1], json.loads(match[2])) for match in map(_VALUE_NAME.fullmatch, names) if match]
+    texts: defaultdict[str, set[str]] = defaultdict(set)
+    for column, text in pairs:
+        texts[column].add(text)
+    representatives = {column: find_representatives(items) for column, items in texts.items()}
+    unified = {
+        format_segment_name(column, text): format_segment_name(column, representatives[column][text])
+        for column, text in pairs
+    }
+    return [unified.get(name, name) for name in names]
 
 
 def check_segments(segments: Segments, accepted: NamedTable | None, settings: TrainingSettings) -> FailedCheck | None:

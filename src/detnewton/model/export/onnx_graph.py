@@ -151,7 +151,7 @@ def encode_onnx(model: Model) -> bytes:
     """Return a graph from `features` and `categories`, ordered as `model.list_input_columns()`, to `probability`."""
     content: bytes = _build_graph(model).SerializeToString()
     onnx.checker.check_model(content, full_check=True)
-    evaluator = ReferenceEvaluator(content, new_ops=[RegexFullMatch])
+    evaluator = ReferenceEvaluator(content, new_ops=[RegexFullMatch, StringSplit])
 
     def predict(numbers: np.ndarray, categories: np.ndarray) -> np.ndarray:
         return np.array(evaluator.run(["probability"], {"features": numbers, "categories": categories}))[0]  # type: ignore[no-any-return]

@@ -1,6 +1,6 @@
 """The entries of each kind of id field, from the keys or the numbers of its columns."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,6 +9,8 @@ from detnewton.errors import CellError
 from detnewton.model.encoding import IdColumn
 from detnewton.model.ids.cells import IdCells, convert_cells
 from detnewton.model.ids.keys import cross_keys, hash_integers
+
+_BLOCK_PAIR_COUNT = 2**17
 
 
 class FieldEntries(NamedTuple):
@@ -24,6 +26,13 @@ class FieldEntries(NamedTuple):
 
     def get_offsets(self) -> np.ndarray:
         return np.arange(len(self.keys) + 1) if self.offsets is None else self.offsets
+
+    def select_rows(self, start: int, stop: int) -> "FieldEntries":
+        if self.offsets is None:
+            return FieldEntries(self.keys[start:stop])
+        entries = slice(self.offsets[start], self.offsets[stop])
+        values = None if self.values is None else self.values[entries]
+        return FieldEntries(self.keys[entries], self.offsets[start : stop + 1] - self.offsets[start], values)
 
     def find_row_indices(self) -> np.ndarray:
         return np.arange(self.row_count).repeat(np.diff(self.get_offsets()))
@@ -54,6 +63,15 @@ def cross_entries(left: FieldEntries, right: FieldEntries) -> FieldEntries:
     left_indices, right_indices = np.divmod(np.arange(len(rows)) - offsets[rows], right_counts[rows])
     keys = cross_keys(left.keys[left_offsets[rows] + left_indices], right.keys[right_offsets[rows] + right_indices])
     return FieldEntries(keys, offsets)
+
+
+def iterate_cross_blocks(left: FieldEntries, right: FieldEntries) -> Iterator[tuple[int, FieldEntries]]:
+    """Yield the first row and `cross_entries` of consecutive blocks: one row, or at most `_BLOCK_PAIR_COUNT` pairs."""
+    bounds, start = np.append(0, (np.diff(left.get_offsets()) * np.diff(right.get_offsets())).cumsum()), 0
+    while start < left.row_count:
+        stop = max(int(bounds.searchsorted(bounds[start] + _BLOCK_PAIR_COUNT, "right")) - 1, start + 1)
+        yield start, cross_entries(left.select_rows(start, stop), right.select_rows(start, stop))
+        start = stop
 
 
 def join_entries(parts: Sequence[FieldEntries]) -> FieldEntries:

@@ -9,7 +9,13 @@ from detnewton.errors import CellError, InputError
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
 from detnewton.model.ids.cells import NUMPY_HASHER, IdCells, KeyHasher, PackedTexts, compute_item_keys
 from detnewton.model.ids.coefficients import IdCoefficients
-from detnewton.model.ids.fields import FieldEntries, convert_id_column, cross_entries, expand_items
+from detnewton.model.ids.fields import (
+    FieldEntries,
+    convert_id_column,
+    cross_entries,
+    expand_items,
+    iterate_cross_blocks,
+)
 from detnewton.model.terms import NumericTerm, TermSet
 
 _BLOCK_KEY_COUNT = 2**13
@@ -79,13 +85,15 @@ class IdScorer:
         table, margins, scalar_keys = self._coefficients.get_table(), np.zeros(columns[0].row_count), {}
         kernel = self._choose_functions(len(margins)).search_kernel
         for index, sources in enumerate(self._column_indices):
-            entries = columns[sources[0]] if len(sources) == 1 else cross_entries(*(columns[i] for i in sources))
-            if entries.offsets is None:
-                scalar_keys[index] = entries.keys
-            else:
+            parts = [columns[source] for source in sources]
+            if all(part.offsets is None for part in parts):
+                scalar_keys[index] = (cross_entries(*parts) if len(parts) > 1 else parts[0]).keys
+                continue
+            for start, entries in iterate_cross_blocks(*parts) if len(parts) > 1 else [(0, parts[0])]:
                 terms = table.find_coefficients(entries.keys, np.array([index]), kernel).astype(np.float64)
                 terms *= 1.0 if entries.values is None else entries.values
-                margins += np.bincount(entries.find_row_indices(), terms, len(margins))
+                sums = np.bincount(entries.find_row_indices(), terms, entries.row_count)
+                margins[start : start + len(sums)] += sums
         if scalar_keys:
             keys = np.concatenate(list(scalar_keys.values())).reshape(len(scalar_keys), len(margins))
             indices, step = np.array(list(scalar_keys))[:, None], _BLOCK_KEY_COUNT // len(keys) + 1
