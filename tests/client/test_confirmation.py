@@ -15,7 +15,9 @@ import numpy as np
 import pytest
 
 from detnewton import Client, Model
+from detnewton.api import UNCONFIRMED_HEADER
 from detnewton.client import NotFoundError, UnavailableError
+from detnewton.client.endpoint import Endpoint
 from detnewton.files import write_atomically
 from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
 from testing.shards import write_shards
@@ -38,7 +40,9 @@ class ChannelHandler(BaseHTTPRequestHandler):
         if is_download := target.path.startswith("/v1/coefficients/"):
             replica.before_download()
         model, after = replica.model, parse_qs(target.query).get("after")
-        if replica.is_down:
+        if replica.statuses:
+            self.send_content(replica.statuses.pop(), b"")
+        elif replica.is_down:
             self.send_content(503, b"")
         elif target.path == "/readyz":
             health = {"replica": "a", "is_ready": True, "reason": "", "is_leader": True, "latest_version": 0}
@@ -58,6 +62,7 @@ class ChannelHandler(BaseHTTPRequestHandler):
     def send_content(self, status, body):
         replica = self.server
         lines = [f"HTTP/1.0 {status} Status", f"Date: {formatdate(usegmt=True)}", f"Content-Length: {len(body)}"]
+        lines += replica.extra_headers
         if replica.has_version_header:
             lines.append(f"X-Detnewton-Channel-Version: {replica.model.version if replica.model else 0}")
         content = "\r\n".join([*lines, "", ""]).encode() + body
@@ -72,6 +77,7 @@ def replica():
     with ThreadingHTTPServer(("127.0.0.1", 0), ChannelHandler) as server:
         server.model, server.is_down, server.has_version_header = build_id_model(5), False, True
         server.before_download, server.cut_offsets = lambda: None, []
+        server.statuses, server.extra_headers = [], []
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
@@ -169,6 +175,29 @@ def test_response_that_is_cut_at_any_byte_fails_over(replica):
     for offset in range(150):
         replica.cut_offsets = [offset]
         assert next(Client(replica.url, TOKEN).follow_models()) == replica.model
+
+
+def test_follower_outlasts_the_refusals_of_a_proxy(replica):
+    replica.statuses = [408, 429]
+    assert next(Client(replica.url, TOKEN).follow_models()) == replica.model
+
+
+def test_unconfirmed_start_downloads_from_the_replica_that_answered(replica, monkeypatch):
+    replica.extra_headers, targets, send_request = [f"{UNCONFIRMED_HEADER}: true"], [], Endpoint.send_request
+
+    def send_or_time_out(endpoint, method, target, body, **options):
+        if endpoint.url == replica.url:
+            return send_request(endpoint, method, target, body, **options)
+        targets.append(target)
+        raise TimeoutError
+
+    monkeypatch.setattr(Endpoint, "send_request", send_or_time_out)
+    for _ in range(20):
+        client = Client(
+            [*(f"{replica.url}/frozen-{index}" for index in range(4)), replica.url], TOKEN, allow_unconfirmed=True
+        )
+        assert client.get_model() == replica.model
+    assert targets and not any("coefficients" in target for target in targets)
 
 
 def test_model_of_a_write_can_score(replica):

@@ -158,3 +158,14 @@ def test_files_that_differ_in_type_train_one_coefficient_for_each_uuid(tmp_path)
     options = "--ids", "cell,site", "--where", "site = 1 OR label = 1", "--output", tmp_path / "model.json"
     assert (result := run_command("train", data, *options, "--workers", 2, "--json")).returncode == 0, result.stderr
     assert json.loads(result.stdout)["ids"]["id_counts"] == [len(UUIDS), 2]
+
+
+def test_list_that_was_written_to_csv_is_refused(tmp_path):
+    table = build_table(pa.array(["k1", "k2"]), "list")
+    model, margins = build_random_model(*load_chunks(write_table(table, tmp_path / "training.parquet"), ROLES["list"]))
+    table.to_pandas().to_csv(tmp_path / "lists.csv", index=False)
+    with pytest.raises(InputError, match="column 'cell', row 1: it holds lists of ids, which CSV cannot store"):
+        score_file(model, str(tmp_path / "lists.csv"), tmp_path / "scores.parquet")
+    path = write_table(build_table(pa.array(["k1", "k2"])), tmp_path / "scalars.csv")
+    score_file(model, str(path), tmp_path / "scores.parquet")
+    np.testing.assert_allclose(logit(pq.read_table(tmp_path / "scores.parquet")[0]), margins, atol=1e-9)

@@ -158,7 +158,7 @@ class ChannelReader:
                         raise error
                 return None
             try:
-                model = self._record_response(response)
+                model = self._record_response(response, follows_read=UNCONFIRMED_HEADER in response.headers)
             except _PrunedVersionError:
                 with suppress(UnavailableError):
                     return self._read_current_model()
@@ -212,14 +212,14 @@ class ChannelReader:
         self._withdrawn_version, self.is_confirmed = version, False
         return NotFoundError(message)
 
-    def _record_response(self, response: HttpResponse) -> Model:
+    def _record_response(self, response: HttpResponse, *, follows_read: bool = False) -> Model:
         model, committed_at = response.decode(Model), time.monotonic() - _compute_age_seconds(response)
         if (held := self._newest) is not None and model == held.model:
             model = held.model
         elif model.version >= self.get_seen_version():
             self._limit_confirmation()
             try:
-                download_coefficients(self._pool, model)
+                download_coefficients(self._pool, model, follows_read=follows_read)
             except NotFoundError as error:
                 raise _PrunedVersionError(model.version, error) from error
         received = _CachedModel(model, committed_at, is_from_disk=False)

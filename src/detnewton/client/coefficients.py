@@ -8,8 +8,8 @@ from detnewton.errors import InputError
 from detnewton.model import Model
 
 
-def download_coefficients(pool: ReplicaPool, model: Model) -> Model:
-    """Attach the verified file to `model`, if it has ids, and return `model`."""
+def download_coefficients(pool: ReplicaPool, model: Model, *, follows_read: bool = False) -> Model:
+    """Attach the verified file to `model`, if it has ids, and return `model`. See `ReplicaPool.download`."""
     if not (ids := model.ids):
         return model
 
@@ -20,5 +20,5 @@ def download_coefficients(pool: ReplicaPool, model: Model) -> Model:
         except InputError as error:
             raise ConnectionError(str(error)) from error
 
-    pool.download(f"/v1/coefficients/{ids.sha256}", attach_content)
+    pool.download(f"/v1/coefficients/{ids.sha256}", attach_content, follows_read=follows_read)
     return model

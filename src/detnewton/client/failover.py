@@ -140,7 +140,7 @@ class ReplicaPool:
                     failures.append(error)
                     continue
                 self._has_had_response = True
-                if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                if not _is_retryable(response):
                     self._request_order.rotate_to_endpoint(endpoint)
                     yield _check_status(response)
             requests |= {start_read(endpoint): endpoint for endpoint in others}
@@ -187,7 +187,7 @@ class ReplicaPool:
         if heartbeat_seconds := self._heartbeat_seconds.get(endpoint):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 response = send_poll(endpoint, heartbeat_seconds)
-            if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            if response is None or _is_retryable(response):
                 response = None
                 report_failure()
                 self._release_endpoint(endpoint)
@@ -206,14 +206,20 @@ class ReplicaPool:
                 order.demote_endpoint(other)
         return _check_status(response)
 
-    def download(self, path: str, check_response: Callable[[HttpResponse], None]) -> HttpResponse:
-        """GET a large file from the replica of the polls. An `OSError` from `check_response` moves on to the next."""
+    def download(
+        self, path: str, check_response: Callable[[HttpResponse], None], *, follows_read: bool
+    ) -> HttpResponse:
+        """GET a large file from the replica of the polls, or with `follows_read` from that of the last read.
+
+        An `OSError` from `check_response` moves on to the next.
+        """
 
         def send_download(endpoint: Endpoint) -> HttpResponse:
             check_response(response := self._send_request(endpoint, "GET", path, None, self.request_timeout_seconds))
             return response
 
-        return self._fail_over(self._poll_order, send_download, lambda response: False, self._timeout_seconds)
+        order = self._request_order if follows_read else self._poll_order
+        return self._fail_over(order, send_download, lambda response: False, self._timeout_seconds)
 
     def _rebalance_polls(self) -> None:
         """Try a random replica first and the current one second, so that a restarted replica gets readers again."""
@@ -306,7 +312,7 @@ class ReplicaPool:
                     report_failure()
                     continue
                 is_any_trusted = self._has_had_response = True
-                if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                if _is_retryable(response):
                     failures.append(f"{endpoint.url}: {response.describe_error()}")
                 elif is_stale(response):
                     stale_response = response
@@ -333,6 +339,12 @@ class ReplicaPool:
         """
         is_majority = 2 * untrusted_count > len(self._endpoints)
         return is_majority and is_late if self._has_had_response else is_majority or is_late
+
+
+def _is_retryable(response: HttpResponse) -> bool:
+    """408 and 429 come from a proxy."""
+    is_throttled = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    return is_throttled or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
 
 
 def _is_untrusted(error: Exception) -> bool:

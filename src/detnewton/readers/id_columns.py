@@ -26,6 +26,8 @@ def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEn
                 stored = cells.convert_column(stored, name, part, allows_missing=True)
             elif part.text_source:
                 _check_utf8(stored)
+                if column.is_list and column.id_type:
+                    _check_no_written_list(stored)
             yield convert_id_column(column, stored)
         except CellError as error:
             raise cells.describe_cell(name, part, error.row_index, str(error)) from None
@@ -40,6 +42,15 @@ def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[
         id_type = IdType.TEXT if table.is_text else choose_id_type(data_type)
         columns.append(StoredIdColumn(column.name, id_type, pa.types.is_nested(data_type)))
     return columns
+
+
+def _check_no_written_list(column: pa.ChunkedArray) -> None:
+    """A CSV writer stores a list as its text, which would be one unseen id."""
+    import pyarrow.compute as pc
+
+    index = pc.index(pc.match_substring_regex(column.cast(pa.large_binary()), r"(?s)^\s*\[.*\]\s*$"), True).as_py()
+    if index >= 0:
+        raise CellError(index, "it holds lists of ids, which CSV cannot store: use Parquet or Arrow")
 
 
 def _check_utf8(column: pa.ChunkedArray) -> None:
