@@ -54,7 +54,7 @@ def test_save_and_load_keep_every_bit(tmp_path):
         ({"coefficients": [None]}, r"coefficients\[0\]"),
         ({"intercept": float("nan")}, "not a valid model"),
         ({"feature_names": ["a", "a"], "coefficients": [1, 2]}, "repeats 'a'"),
-        ({"format_version": 6, "coefficients": {}}, "format_version 6; this release reads 1 to 5"),
+        ({"format_version": 7, "coefficients": {}}, "format_version 7; this release reads 1 to 6"),
     ],
 )
 def test_invalid_file_is_refused_with_its_path_and_cause(tmp_path, changes, message):

@@ -20,15 +20,23 @@ from detnewton.client import NotFoundError, UnavailableError
 from detnewton.client.endpoint import Endpoint
 from detnewton.files import write_atomically
 from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
+from testing.models import build_model
 from testing.shards import write_shards
 from testing.waiting import wait_until
-from tests.client.test_client import TOKEN, build_model
 
+TOKEN = "secret"
 ENCODING = Encoding(columns=(InputColumn("x"),), id_fields=(IdField("ad", (IdColumn("ad"),)),))
 
 
 def build_id_model(version, intercept=-1.0):
-    model = msgspec.structs.replace(build_model(version), encoding=ENCODING, format_version=2, intercept=intercept)
+    model = build_model(
+        version=version,
+        feature_names=["x"],
+        coefficients=[5.0],
+        intercept=intercept,
+        encoding=ENCODING,
+        format_version=2,
+    )
     return model.add_ids({"ad": (np.array([4], np.uint64), np.array([version + intercept]))}, l2=1.0)
 
 

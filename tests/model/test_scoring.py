@@ -119,8 +119,8 @@ def test_cells_that_the_encoding_does_not_allow_are_refused(tmp_path, allows_mis
 
 
 def test_unknown_format_version_is_refused_in_a_response_too():
-    with pytest.raises(msgspec.ValidationError, match="format_version 6"):
-        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 6}, Model)
+    with pytest.raises(msgspec.ValidationError, match="format_version 7"):
+        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 7}, Model)
 
 
 def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():

@@ -4,14 +4,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from msgspec.structs import replace
 
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.optimizer.statistics.segment_sums import SegmentSums
 from detnewton.validation.segments import measure_segments
-from tests.client.test_client import build_model
+from testing.models import build_encoded_model, build_model
 
 
 def count_segment_rows(model, columns, directory):
@@ -32,13 +31,12 @@ def count_segment_rows(model, columns, directory):
     ],
 )
 def test_evaluation_has_one_segment_for_each_category(tmp_path, columns, expected):
-    assert count_segment_rows(build_model(1), columns, tmp_path) == expected
+    assert count_segment_rows(build_model(feature_names=["x"], coefficients=[1.0]), columns, tmp_path) == expected
 
 
 def test_evaluation_uses_the_type_that_the_model_stores(tmp_path):
     encoding = Encoding(columns=(InputColumn("cell", ("news",), category_type=CategoryType.TEXT),))
-    values = {"feature_names": encoding.list_feature_names(), "coefficients": [0.0, 0.0], "format_version": 2}
-    model = replace(build_model(1), encoding=encoding, **values)
+    model = build_encoded_model(encoding)
     assert count_segment_rows(model, [["7", "007"]], tmp_path) == {"7": 1, "007": 1}
 
 
