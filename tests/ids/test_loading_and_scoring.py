@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import multiprocessing
 import pickle
 import shutil
 import subprocess
@@ -311,6 +312,34 @@ def test_cross_of_long_lists_is_scored_in_bounded_memory(tmp_path):
         tracemalloc.stop()
     np.testing.assert_allclose(actual, np.tile(margins, 40), atol=1e-9)
     assert peak_byte_count < 50e6
+
+
+def test_child_that_is_forked_while_a_thread_builds_the_index_can_score(trained, monkeypatch):
+    model, count_bins, has_started, has_forked = (
+        copy.deepcopy(trained[0]),
+        np.bincount,
+        threading.Event(),
+        threading.Event(),
+    )
+    thread = threading.Thread(target=model.find_id_coefficient, args=["ad", 3])
+    child = multiprocessing.get_context("fork").Process(target=model.find_id_coefficient, args=["ad", 3])
+
+    def wait_and_count_bins(*arguments, **options):
+        if threading.current_thread() is thread:
+            has_started.set()
+            has_forked.wait()
+        return count_bins(*arguments, **options)
+
+    monkeypatch.setattr(np, "bincount", wait_and_count_bins)
+    thread.start()
+    assert has_started.wait(60)
+    child.start()
+    has_forked.set()
+    thread.join()
+    child.join(30)
+    exit_code = child.exitcode
+    child.kill()
+    assert exit_code == 0
 
 
 def test_scoring_ids_imports_only_numpy(tmp_path):

@@ -8,7 +8,6 @@ import os
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -16,6 +15,7 @@ import msgspec
 
 from detnewton.errors import InputError
 from detnewton.files import lock_directory, write_atomically
+from detnewton.model.cached_attribute import CachedAttribute
 from detnewton.model.encoding import Encoding, IdField, has_typed_keys
 from detnewton.model.ids.coefficients import IdCoefficients
 
@@ -141,7 +141,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def id_fields(self) -> tuple[IdField, ...]:
         return self.encoding.id_fields or () if self.encoding else ()
 
-    @cached_property
+    @CachedAttribute
     def id_scorer(self) -> IdScorer | None:
         if not self.id_fields:
             return None
@@ -153,7 +153,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
         return IdScorer(self.id_fields, self.ids, load_scoring_functions)
 
-    @cached_property
+    @CachedAttribute
     def scorer(self) -> Scorer:
         from detnewton.model.scoring import Scorer
         from detnewton.model.terms import build_terms

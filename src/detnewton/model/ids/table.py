@@ -5,11 +5,12 @@ The fields are consecutive, and the keys of each ascend.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
 from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
+
+from detnewton.model.cached_attribute import CachedAttribute
 
 MAGIC = b"DNIDS\x00\x00\x01"
 _HEADER_BYTES = 16
@@ -53,7 +54,7 @@ class IdTable:
         entries = slice(*self._bounds[index : index + 2])
         return self._keys[entries], self._coefficients[entries]
 
-    @cached_property
+    @CachedAttribute
     def _directory(self) -> _Directory:
         parts, shifts = [], []
         for index, first_index in enumerate(self._bounds[:-1]):
