@@ -98,4 +98,4 @@ With `detnewton coordinator` processes, the default timeout and SIGTERM, a resta
 - While a bare majority remains, an empty or older disk makes it wait for the evicted replica, or an empty machine under its name.
 - An evicted replica cannot outvote a silently corrupt etcd database.
 - A voter that loses its disk and changes its address at once is not matched with its id. If it was needed for a quorum, rebuild.
-- etcd has no conditional membership change. An admission through another replica can remove the barrier early.
+- etcd has no conditional membership change, so [the barrier names its member](../bugs/consensus/admission-removes-eviction-barrier.md).

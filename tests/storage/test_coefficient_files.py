@@ -55,6 +55,22 @@ async def test_emptied_replica_fetches_the_file_of_an_expired_version(start_repl
     await wait_until_async(lambda: all(item.index.blobs.has_blob(commit.coefficient_digest) for item in replicas))
 
 
+async def test_replica_without_the_file_of_an_expired_version_does_not_count_for_a_new_replica_set(start_replicas):
+    replicas = await start_replicas(**EXPIRING)
+    await expire_record(replicas, commit := await append_id_model(replicas[0], b"first"))
+    await replicas[2].stop()
+    shutil.rmtree(replicas[2].data_directory)
+    replicas[2].config = replace(replicas[2].config, maintenance_interval_seconds=3600)
+    await replicas[2].start()
+    await replicas[2].wait_until_complete(2)
+    names = [replicas[0].name, replicas[2].name, "added"]
+
+    assert replicas[2].name in await replicas[0].history.wait_for_majority(names, replicas[0].name)
+
+    assert await read_coefficients(replicas[2], commit) == b"first"
+    assert await replicas[0].history.wait_for_majority(names, replicas[0].name) == []
+
+
 async def test_corrupt_file_is_repaired_before_it_is_served(start_replicas):
     replicas = await start_replicas()
     commit = await append_id_model(replicas[0], b"first")

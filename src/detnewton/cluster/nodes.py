@@ -17,6 +17,8 @@ _WORKER_MODULES = ["detnewton.nodes.worker.process", "numpy.random", "pyarrow.co
 class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
     name: str
     force_recovery: bool = False
+    config_path: str | None = None
+    """The file of the configuration, if the node was started from one."""
 
     def build_command(self, config_path: Path, etcd_path: Path | None) -> list[str]:
         return _build_command("coordinator", config=config_path, name=self.name, etcd=etcd_path)
@@ -25,7 +27,8 @@ class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
         from detnewton.nodes.coordinator.process import run_coordinator
 
         _import_store_client(config)
-        run_coordinator(config, self.name, force_recovery=self.force_recovery)
+        config_path = Path(self.config_path) if self.config_path else None
+        run_coordinator(config, self.name, force_recovery=self.force_recovery, config_path=config_path)
 
 
 class RelayNode(msgspec.Struct, frozen=True, tag=True):

@@ -12,7 +12,7 @@ from detnewton.cluster.nodes import CoordinatorNode, RelayNode, WorkerNode
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.config.coordinator import CoordinatorConfig, SnapshotSettings
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.deployment import DeploymentConfig, write_config
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
@@ -96,6 +96,15 @@ class Cluster:
     def get_data_directory(self, replica):
         return self.directory / "replicas" / replica
 
+    def get_config_path(self, replica):
+        """A replica reads this file only for `replica apply`. Its process starts from its node's `config`."""
+        return self.directory / f"{replica}.toml"
+
+    def distribute_config(self, replica_names):
+        """Copy the configuration with `replica_names` to the machine of every replica."""
+        for name in self._etcd_ports:
+            write_config(self.build_config(replica_names), self.get_config_path(name))
+
     def log_event(self, message):
         """Add a line to the nodes' log."""
         timestamp = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime()) + f".{int(time.time() % 1 * 1000):03}Z"
@@ -106,9 +115,11 @@ class Cluster:
             log.write(data)
 
     def create_nodes(self, log_connection, install_defect):
-        servers = {node.name: node for node in (*map(CoordinatorNode, self._etcd_ports), *map(RelayNode, RELAYS))}
+        replicas = [CoordinatorNode(name, config_path=str(self.get_config_path(name))) for name in self._etcd_ports]
+        servers = {node.name: node for node in (*replicas, *map(RelayNode, RELAYS))}
+        target_names = self.spares if len(self.spares) % 2 else self.replicas + self.spares  # An odd number.
         for name, node in (servers | self.workers).items():
-            config = self.build_config(self._etcd_ports if name in self.spares else self.replicas)
+            config = self.build_config(target_names if name in self.spares else self.replicas)
             process = self.nodes[name] = NodeProcess(name, node, config, log_connection, install_defect)
             for service, ports in (("http", self._http_ports), ("etcd", self._etcd_ports)):
                 if name in ports:

@@ -58,6 +58,7 @@ async def interrupt_change(trial, names, replica_count):
 
     for name in names:
         cluster.nodes[name].config = cluster.build_config(names)
+    cluster.distribute_config(names)
     (path := cluster.directory / f"delay-{replica_count}").touch()
     await wait_until(request_change, f"the cluster has {replica_count} replicas", 0.05)
     yield

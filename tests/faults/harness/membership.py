@@ -9,10 +9,13 @@ from http import HTTPStatus
 
 from msgspec.structs import replace
 
+from detnewton import Client
+from detnewton.api import ReplicaSetRequest
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.config.deployment import write_config
-from testing.commands import run_command
+from detnewton.storage.consensus.membership import FIRST_GENERATION
+from testing.commands import run_command, run_successfully
 from tests.faults.harness import faults
 from tests.faults.harness.history import Kind
 from tests.faults.harness.waiting import wait_until
@@ -68,6 +71,7 @@ async def apply_replicas(trial, names, stopped_names=()):
     cluster, statuses = trial.cluster, []
     path = cluster.directory / "target.toml"
     write_config(cluster.build_config(names), path)
+    cluster.distribute_config(names)
     remaining_names = [name for name in names if name in cluster.replicas]
     options = [f"--url={cluster.get_url(remaining_names[0])}", *(f"--stopped={name}" for name in stopped_names)]
     options += ["--config", path, "--token-file", cluster.directory / "credentials" / "operator.token", "--timeout=50"]
@@ -129,7 +133,56 @@ async def readmit_and_remove_leader(trial):
         await asyncio.sleep(0)
 
 
+async def replace_every_replica(trial):
+    """The added replicas are empty, and their configuration names only each other."""
+    cluster = trial.cluster
+    trial.start_retrains()
+    await trial.wait_for_retrains()
+    write_config(cluster.build_config(cluster.spares), path := cluster.directory / "spares.toml")
+    for name in cluster.spares:
+        await asyncio.to_thread(run_successfully, "replica", "replace", "--config", path, "--name", name)
+        await cluster.nodes[name].start()
+
+    async def is_waiting_for_history():
+        answers = [await trial.clients.send_request(name, "/readyz") for name in cluster.spares]
+        assert all(status != HTTPStatus.OK for status, _ in answers)
+        return all(b"history may be on replica-0, replica-1, replica-2" in (body or b"") for _, body in answers)
+
+    await wait_until(is_waiting_for_history, "the added replicas wait for the history", 0.05)
+    trial.start_readers(cluster.spares)
+    options = [f"--url={cluster.get_url(name)}" for name in cluster.spares + cluster.replicas]
+    options += ["--config", path, "--token-file", cluster.directory / "credentials" / "operator.token"]
+    await asyncio.to_thread(run_successfully, "replica", "apply", *options)
+    removed_names, cluster.replicas = cluster.replicas, cluster.spares
+    await asyncio.gather(*(cluster.nodes[name].kill() for name in removed_names))
+    await trial.wait_for_retrains(2)
+
+
+async def grow_with_outdated_configuration(trial):
+    """An old disk with the former configuration would take two of five replicas for a majority."""
+    cluster = trial.cluster
+    names, outdated_name = cluster.replicas + cluster.spares, cluster.replicas[1]
+    for name in cluster.spares:
+        await cluster.nodes[name].start()
+    cluster.distribute_config(names)
+    write_config(cluster.build_config(cluster.replicas), cluster.get_config_path(outdated_name))
+    client = Client(list(map(cluster.get_url, cluster.replicas)), cluster.operator_token)
+    request = ReplicaSetRequest(list(cluster.build_config(names).get_consensus_config().replicas), FIRST_GENERATION)
+
+    async def is_refused():
+        status = await asyncio.to_thread(client.change_replicas, request)
+        assert status.names == cluster.replicas
+        return f"names {cluster.spares[0]} to replica {outdated_name}" in status.reason
+
+    await wait_until(is_refused, "the change waits for the configuration", 0.05)
+    trial.start_retrains()
+    await trial.wait_for_retrains()
+    await apply_replicas(trial, names)
+
+
 SCENARIO_OPTIONS = {
+    replace_every_replica: {"spare_count": 3},
+    grow_with_outdated_configuration: {"spare_count": 2},
     grow_and_remove_lost_site: {"timeouts": EVICTION_TIMEOUTS, "spare_count": 2},
     readmit_and_remove_leader: {"timeouts": EVICTION_TIMEOUTS, "replica_count": 5},
 }

@@ -1,12 +1,15 @@
 """Restarts after an eviction, with real etcd members."""
 
+import socket
 import time
+from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS
-from detnewton.storage.consensus.etcd.placeholders import build_eviction_url, parse_evicted_name
+from detnewton.security.authority import issue_credentials
+from detnewton.storage.consensus.etcd.placeholders import build_barrier_url, build_eviction_url, parse_evicted_name
 from testing.processes import suspend_process
 from testing.waiting import wait_until
 from tests.storage.consensus.members import leave_as_learner, list_voters
@@ -122,3 +125,52 @@ def test_delayed_eviction_of_a_voter_is_undone(start_replica_set):
     replicas = start_replica_set()
     wait_until(lambda: replicas.try_member_call("a", "cluster/member/add", peerURLs=[build_eviction_url("c")]))
     wait_until(lambda: sorted(voter.get("name", "") for voter in list_voters(replicas, "a")) == list("abc"))
+
+
+def test_silent_replica_is_evicted_while_its_member_leads_raft(start_replica_set):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    silent = replicas.wait_for_raft_leader("abc")
+    others = replicas.names.replace(silent, "")
+    suspend_process(replicas.get_process(silent))
+    wait_until(lambda: list_evicted_names(replicas, others[0]) == [silent])
+    write_versions(replicas, others[0])
+    check_version(replicas, others, 10)
+
+
+def test_barrier_of_a_paused_replica_is_removed_while_its_member_leads_raft(start_replica_set):
+    replicas = start_replica_set(timeouts=replace(LOCAL_TIMEOUTS, eviction=50))
+    paused = replicas.wait_for_raft_leader("abc")
+    other = replicas.names.replace(paused, "")[0]
+    replicas.exempt_from_eviction(paused)
+    suspend_process(replicas.get_process(paused))
+    replicas.call_member(paused, "cluster/member/add", peerURLs=[build_barrier_url(0)], isLearner=True)
+    replicas.write_version(other, 2)
+    assert replicas.read_version(other) == 2
+
+
+def test_replica_whose_member_cannot_start_does_not_prevent_an_eviction(start_replica_set):
+    replicas = start_replica_set(5, timeouts=TIMEOUTS)
+    replicas.exempt_from_eviction("d")
+    replicas.kill_replicas("d")
+    with socket.create_server(("127.0.0.1", urlsplit(replicas.replicas["d"].etcd_peer_url).port)):
+        replicas.start_replicas("d")
+        replicas.wait_for_problem("d", "in use")
+        replicas.kill_replicas("e")
+        wait_for_evictions(replicas, "e")
+
+
+def test_restart_omits_an_evicted_replica_once_its_configured_successor_has_reported(start_replica_set):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    replicas.kill_replicas("c")
+    wait_for_evictions(replicas, "c")
+    write_versions(replicas, "a")
+    wait_until(lambda: all((replicas.directory / name / "consensus" / "membership").exists() for name in "ab"))
+    replicas.kill_replicas("ab")
+    del replicas.replicas["c"]
+    replicas.replicas["d"] = replicas.create_address("d")
+    issue_credentials(replicas.directory / "credentials", replicas={"d": ["127.0.0.1"]})
+    replicas.start_replicas("ab")
+    for name in "ab":
+        replicas.wait_for_problem(name, "c has not reported")
+    replicas.start_replicas("d")
+    check_version(replicas, "ab", 10)

@@ -1,12 +1,16 @@
 import asyncio
 
+import aiohttp
+import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from detnewton.config.consensus import ConsensusConfig, ReplicaConfig
 from detnewton.security.http import create_session
-from detnewton.storage.consensus.membership import MembershipTracker
-from detnewton.storage.consensus.recovery.messages import Report
-from detnewton.storage.consensus.recovery.peers import PeerError, Peers
+from detnewton.storage.consensus.membership import Membership, MembershipTracker
+from detnewton.storage.consensus.recovery.messages import Phase, Report
+from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, PeerError, Peers
 
 
 async def test_error_after_an_invalid_response_does_not_contain_the_token(tmp_path):
@@ -25,3 +29,22 @@ async def test_error_after_an_invalid_response_does_not_contain_the_token(tmp_pa
             with pytest.raises(PeerError, match="b did not answer report") as raised:
                 await peers.call_peer("b", "report", peers.caller, Report, 30)
     assert "secret-token" not in str(raised.value)
+
+
+@pytest.mark.parametrize(("has_read_store", "expected_names"), [(False, "abd"), (True, "abc")])
+async def test_outside_replica_does_not_replace_the_membership_of_the_store(tmp_path, has_read_store, expected_names):
+    """It may have kept running since before a restore, which resets the generation."""
+
+    async def send_report(_):
+        report = Report("d", "", Phase.VOTING, membership=Membership((*replicas[:2], replicas[3]), generation=3))
+        return web.json_response(body=msgspec.json.encode(report))
+
+    application = web.Application()
+    application.add_routes([web.post(f"{ROUTE_PREFIX}report", send_report)])
+    async with TestServer(application) as server, aiohttp.ClientSession() as session:
+        url = str(server.make_url(""))
+        replicas = tuple(ReplicaConfig(name, url, f"https://127.0.0.1:{port}") for port, name in enumerate("abcd", 1))
+        membership = MembershipTracker(config := ConsensusConfig(replicas[:3]), tmp_path)
+        membership.has_read_store = has_read_store
+        assert await Peers(config, "a", session, membership).fetch_outside_report(replicas[3])
+    assert membership.current.list_names() == list(expected_names)

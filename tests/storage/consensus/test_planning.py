@@ -81,8 +81,14 @@ def test_model_finds_the_loss_if_an_eviction_needs_no_majority_of_the_disks(monk
     assert list_violation_kinds("abc: evict c") == {"unsafe"}
 
 
-def test_model_finds_the_loss_if_writes_are_confirmed_during_an_eviction():
-    assert list_violation_kinds("abc: evict c", defers_writes=False) == {"unsafe"}
+@pytest.mark.parametrize("scenario", ["abc: evict c", "abcde: evict e"])
+def test_no_restart_loses_a_write_that_a_removed_member_acknowledged(scenario):
+    """A delayed request can remove a running member without a barrier."""
+    assert list_violation_kinds(scenario, defers_writes=False) == set()
+
+
+def test_model_finds_the_loss_if_writes_are_confirmed_during_the_removal_of_a_replica():
+    assert "unsafe" in list_violation_kinds("abcd: drop d", defers_writes=False)
 
 
 def test_only_the_members_that_a_quorum_needs_start_from_older_logs():

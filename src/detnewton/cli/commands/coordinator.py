@@ -23,4 +23,4 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 def run_replica(arguments: argparse.Namespace) -> None:
     if arguments.etcd:
         os.environ[ENVIRONMENT_VARIABLE] = arguments.etcd
-    CoordinatorNode(arguments.name, arguments.force_recovery).run(load_config(arguments.config))
+    CoordinatorNode(arguments.name, arguments.force_recovery, str(arguments.config)).run(load_config(arguments.config))

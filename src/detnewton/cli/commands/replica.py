@@ -77,6 +77,7 @@ def apply_replicas(arguments: argparse.Namespace) -> None:
 def replace_replica(arguments: argparse.Namespace) -> None:
     from detnewton.security.authority import issue_credentials
     from detnewton.security.credentials import CredentialLayout
+    from detnewton.security.predecessors import record_predecessors
 
     path: Path = arguments.config.resolve()
     config = load_config(path)
@@ -91,6 +92,7 @@ def replace_replica(arguments: argparse.Namespace) -> None:
         temporary_path.write_text(text, "utf-8")
         coordinator = load_config(temporary_path).get_coordinator(arguments.name)
         issue_credentials(config.security.directory, replicas={coordinator.name: get_certificate_hosts(coordinator)})
+        record_predecessors(config.security.directory, coordinator.name)
     directory = CredentialLayout(config.security.directory).get_replica_directory(coordinator.name)
     print_progress(f"copy {path}, ca.crt and {directory} to {coordinator.url}, and start `detnewton coordinator` there")
     if arguments.address:

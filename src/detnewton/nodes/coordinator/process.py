@@ -5,19 +5,21 @@ import logging
 import math
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
 
-from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.nodes.coordinator.http.application import create_application
 from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.replica_set import follow_replica_set
+from detnewton.nodes.coordinator.replica_set import check_empty_start, follow_replica_set
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
+from detnewton.security.predecessors import read_predecessors
 from detnewton.security.tls import create_server_context
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.log.replica_list import ReplicaList
@@ -26,19 +28,22 @@ from detnewton.storage.log.service import History
 logger = logging.getLogger(__name__)
 
 
-def run_coordinator(config: DeploymentConfig, name: str, *, force_recovery: bool = False) -> None:
+def run_coordinator(
+    config: DeploymentConfig, name: str, *, force_recovery: bool = False, config_path: Path | None = None
+) -> None:
     """Run the replica `name` until SIGINT or SIGTERM.
 
     `force_recovery` lets it proceed without proof that the disks present are current, which can lose saved versions.
+    `config_path` is the file from which the replica's next start will read `config`.
     """
     configure_logging(name, config.logging.level, LogFormat(config.logging.format))
     raise_descriptor_limit()
-    run_until_signal(_run_replica(config, name, force_recovery))
+    run_until_signal(_run_replica(config, name, force_recovery, config_path))
     logger.info("stopped")
 
 
-async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool) -> None:
-    async with open_replica(config, name) as replica:
+async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool, config_path: Path | None) -> None:
+    async with open_replica(config, name, config_path) as replica:
         if force_recovery:
             replica.consensus.force_recovery()
         if len(config.coordinators) == 1:  # With several replicas, consensus calls this before its member votes.
@@ -47,19 +52,28 @@ async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool
 
 
 @asynccontextmanager
-async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Replica]:
+async def open_replica(config: DeploymentConfig, name: str, config_path: Path | None = None) -> AsyncIterator[Replica]:
     """Open the replica's files and serve HTTP. It recovers and takes part in the cluster during `Replica.run`."""
     identity = config.get_coordinator(name)
     host, port = identity.get_listen_address()
     credentials = load_replica_credentials(config.security, name)
     ssl_context = create_server_context(credentials.tls, host)
+    predecessors = read_predecessors(config.security.directory, name)
+
+    def read_configured_names() -> list[str]:
+        return [item.name for item in (load_config(config_path) if config_path else config).coordinators]
+
     async with AsyncExitStack() as stack:
         session = await stack.enter_async_context(create_peer_session(credentials, config.get_replica_urls()))
         # Consensus locks the data directory, so the history is opened second, and its first use waits for that.
         opened_history: asyncio.Future[History] = asyncio.get_running_loop().create_future()
 
+        def check_new_deployment() -> None:
+            assert consensus.reconfiguration is not None
+            check_empty_start(consensus.reconfiguration.membership.current, predecessors)
+
         async def catch_up_history(force: bool) -> None:
-            await (await asyncio.shield(opened_history)).catch_up(force=force)
+            await (await asyncio.shield(opened_history)).catch_up(force=force, check_empty_start=check_new_deployment)
 
         consensus = await stack.enter_async_context(
             open_consensus(
@@ -69,6 +83,7 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
                 session=session,
                 certificates=credentials.etcd_tls,
                 before_voting=catch_up_history,
+                read_configured_names=read_configured_names,
             )
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)

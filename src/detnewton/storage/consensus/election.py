@@ -19,7 +19,7 @@ from detnewton.concurrency.tasks import run_in_background, wait_for_event, wait_
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, StoreFactory
 from detnewton.storage.consensus.store import (
-    RESERVED_PREFIX,
+    LEADER_KEY,
     Condition,
     Put,
     RevisionEquals,
@@ -31,7 +31,6 @@ from detnewton.storage.consensus.store import (
 
 logger = logging.getLogger(__name__)
 
-LEADER_KEY = f"{RESERVED_PREFIX}leader"
 _RETRY_INTERVAL = 0.02
 
 
@@ -198,7 +197,9 @@ class Election:
         timeout_seconds = max(silence_start + lease - time.monotonic(), lease / 3)
         if await wait_for_event(self._changes.get_next_change(), timeout_seconds):
             return None
-        return RevisionEquals(LEADER_KEY, confirmed.revision)
+        # The condition holds after a renewal too, so a replica that was paused or cut off must look again.
+        await self._read_leader_with_retries()
+        return ValueEquals(LEADER_KEY, entry.value) if self._entry is confirmed else None
 
     async def _hold_leadership(self, leadership: Leadership) -> None:
         async with run_in_background(self._wait_for_successor(leadership)):

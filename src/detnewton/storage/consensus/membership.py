@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -37,6 +38,8 @@ class MembershipTracker:
         self.stored_generation = self.current.generation
         self.listeners: list[Callable[[], None]] = []
         self.has_read_store = False
+        self.outside_generations: dict[str, int] = {}
+        """By name: the generation that a replica outside `current` last reported."""
         self._configured_names = {replica.name for replica in config.replicas}
 
     @property
@@ -49,8 +52,15 @@ class MembershipTracker:
 
     @property
     def may_precede_addition(self) -> bool:
-        """Whether only the configuration names some replica. Two old disks of five are a majority of a former three."""
-        return not self.has_read_store and not self._configured_names.issubset(self.current.list_names())
+        """Whether a replica that only the configuration names may have been added since the disk's membership.
+
+        Two old disks of five are a majority of a former three. If the added replicas all report no later generation,
+        and were added nevertheless, their disks are old or empty too, and those are no minority.
+        """
+        generation, outside_names = self.current.generation, self._configured_names - set(self.current.list_names())
+        return not self.has_read_store and any(
+            self.outside_generations.get(name, math.inf) > generation for name in outside_names
+        )
 
     def has_replica(self, name: str) -> bool:
         return name in self.current.list_names()

@@ -1,7 +1,7 @@
 """The entry point of the package: one replica's store, election and etcd member."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -78,11 +78,13 @@ async def open_consensus(
     session: aiohttp.ClientSession,
     certificates: TlsFiles | None,
     before_voting: BeforeVoting,
+    read_configured_names: Callable[[], list[str]] = list,
 ) -> AsyncIterator[Consensus]:
     """Open the store of the replica `name`. With several replicas, the member recovers in the background.
 
     `session` carries the peer credential. `before_voting` completes before an etcd member starts. Enter the block
     on a thread that outlives it, because the kernel kills the member when that thread exits.
+    `read_configured_names` returns the replicas that the next start will find in the configuration. It may block.
     """
     directory = data_directory / "consensus"
     check_store_kind(directory, len(config.replicas))
@@ -91,7 +93,7 @@ async def open_consensus(
     elif certificates is None:
         raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
     else:
-        context = _open_replicated(config, name, directory, session, certificates, before_voting)
+        context = _open_replicated(config, name, directory, session, certificates, before_voting, read_configured_names)
     async with (
         context as consensus,
         run_in_background(run_periodically("watching the leader", consensus.election.follow_leader, 1.0)),
@@ -113,6 +115,7 @@ async def _open_replicated(
     session: aiohttp.ClientSession,
     certificates: TlsFiles,
     before_voting: BeforeVoting,
+    read_configured_names: Callable[[], list[str]],
 ) -> AsyncIterator[Consensus]:
     member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
     open_store = partial(open_etcd_store, directory, config.timeouts)
@@ -127,11 +130,19 @@ async def _open_replicated(
             supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting)
             admissions = Admissions(store, peers, comparer)
             evictions = Evictions(store, peers, admissions, supervisor.state, member, config.timeouts)
-            routes = build_routes(supervisor.read_report, admissions, evictions, comparer, peers, config.timeouts.write)
+            routes = build_routes(
+                supervisor.read_report,
+                read_configured_names,
+                admissions,
+                evictions,
+                comparer,
+                peers,
+                config.timeouts.write,
+            )
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
             separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)
-            reconfiguration = Reconfiguration(store, peers, admissions)
+            reconfiguration = Reconfiguration(store, peers, admissions, read_configured_names, config.timeouts.read)
 
             async def update_voters() -> None:
                 if not membership.has_replica(name):  # Only another leader of etcd removes this member.
@@ -139,6 +150,9 @@ async def _open_replicated(
                 elif supervisor.state.is_raft_leader:
                     with suppress(StoreError):
                         await admissions.restore_voter_count(reconfiguration.require_membership)
+                elif supervisor.state.problem is None:
+                    with suppress(StoreError):
+                        await admissions.remove_abandoned_barrier(config.timeouts.write)
                 await evictions.update_evictions()
 
             actions = {"updating the voters": update_voters, "storing the replicas": reconfiguration.follow_membership}

@@ -9,6 +9,9 @@ from detnewton.errors import DetnewtonError
 RESERVED_PREFIX = "consensus/"
 """Keys under this prefix belong to the consensus package."""
 
+LEADER_KEY = f"{RESERVED_PREFIX}leader"
+"""The key of the election, and of every leader's fence."""
+
 MAX_OPERATION_COUNT = 128
 """The limit on conditions, on operations and on keys read in one request."""
 
@@ -46,7 +49,10 @@ class StoreEntry:
 
 @dataclass(frozen=True, slots=True)
 class RevisionEquals:
-    """True if `key` was last written at `revision`. Revision 0 means that the key does not exist."""
+    """True if `key` was last written at `revision`. Revision 0 means that the key does not exist.
+
+    No checksum covers a revision, so a damaged etcd member can judge any other `revision` differently, unnoticed.
+    """
 
     key: str
     revision: int

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -96,10 +96,14 @@ class History:
         self._archive.peers = [self._peers[name] for name in self._peer_urls]
 
     async def wait_for_majority(self, names: Collection[str], own_name: str) -> list[str]:
-        """Wait briefly until a majority of `names` holds every confirmed commit. Otherwise return those that lag."""
+        """Wait briefly until a majority of `names` holds every confirmed commit. Otherwise return those that lag.
+
+        A commit includes its coefficient file, also after its record has expired.
+        """
         assert self._follower is not None
         await self._follower.confirm_head()
         head, lagging_names = self._follower.head, set(names)
+        incomplete_names = await self._find_incomplete_replicas(own_name)
         with suppress(TimeoutError):
             async with asyncio.timeout(_COPY_TIMEOUT_SECONDS):
                 while True:
@@ -108,10 +112,25 @@ class History:
                     states = {peer.name: peer.state for peer in self._archive.peers} | {
                         own_name: self._local.get_state()
                     }
-                    lagging_names -= {name for name, state in states.items() if state and state.holds_commit(head)}
+                    holder_names = {name for name, state in states.items() if state and state.holds_commit(head)}
+                    lagging_names -= holder_names - incomplete_names
                     if len(names) - len(lagging_names) >= compute_majority(len(names)):
                         return []
         return sorted(lagging_names)
+
+    async def _find_incomplete_replicas(self, own_name: str) -> set[str]:
+        """Return the replicas that lack an unpruned coefficient file which another has, and the evicted ones."""
+        if not (digests := set(self._index.state.coefficient_versions)):
+            return set()
+        held_digests = {own_name: digests & await asyncio.to_thread(self._index.blobs.list_digests)}
+
+        async def fetch_digests(peer: PeerArchive) -> None:
+            held_digests[peer.name] = digests & (await peer.fetch_inventory(self._local.process_id)).digests
+
+        evicted_names = self._local.get_state().evicted_names
+        await asyncio.gather(*(fetch_digests(peer) for peer in self._archive.peers if peer.name not in evicted_names))
+        existing_digests = set().union(*held_digests.values())
+        return {name for name, held in held_digests.items() if held != existing_digests} | evicted_names
 
     def get_routes(self) -> list[web.RouteDef]:
         """Return the routes under `wire.ROUTE_PREFIX`. The application must require the peer credential for them."""
@@ -134,13 +153,14 @@ class History:
         with suppress(OSError):
             await asyncio.to_thread(self._index.write_replica_list, replicas)
 
-    async def catch_up(self, *, force: bool = False) -> None:
+    async def catch_up(self, *, force: bool = False, check_empty_start: Callable[[], None] = lambda: None) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.
 
         `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
         If the disk cannot be written, this returns, so that the other replicas do not wait for this one's member.
         The replica then keeps its `problem`, and counts as not caught up, until `open_log` has finished the copy.
         Raises `ForeignDiskError` if only an empty data directory can join the peers.
+        If no disk holds a commit, this retries while `check_empty_start` raises `HistoryUnavailableError`.
         """
 
         def report_start() -> None:
@@ -151,6 +171,8 @@ class History:
         while True:
             try:
                 await copy_from_peers(self._archive, report_start, await self._fetch_eviction_ids(), is_forced=force)
+                if not force and self._index.state.head.committed_cluster_id is None:
+                    check_empty_start()
                 break
             except ForeignDiskError as error:
                 self._catch_up_problem = str(error)

@@ -1,9 +1,13 @@
 """The handler that changes the set of replicas."""
 
+import time
+
 from aiohttp import web
 
 from detnewton.api import ReplicaSetRequest, ReplicaSetStatus
 from detnewton.config.consensus import ConsensusConfig
+from detnewton.control.draft import StateDraft
+from detnewton.control.transitions import check_minimum_revision
 from detnewton.errors import InputError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
@@ -20,6 +24,8 @@ async def change_replicas(call: Call, term: LeaderTerm) -> web.Response:
     if reconfiguration is None or len(call.body.replicas) < _MIN_REPLICA_COUNT:
         raise InputError("to change from or to a single replica, restore a backup into new data directories")
     _validate_request(call.body, "https" if call.replica.config.security.tls else "http")
+    # A restore resets `generation`.
+    check_minimum_revision(StateDraft(term.state, term.config, time.time()), call.query.revision)
     try:
         reason = await _make_change(call.replica, term, reconfiguration, call.body)
     except ChangeDelayedError as error:

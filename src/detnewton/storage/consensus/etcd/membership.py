@@ -16,6 +16,7 @@ class _ChangeType(IntEnum):
     ADD_VOTER = 0
     REMOVE = 1
     UPDATE = 2
+    ADD_LEARNER = 3
 
 
 def replay_membership(
@@ -39,6 +40,8 @@ def replay_membership(
             removed_ids.add(member_id)
         elif is_promotion:
             voter_ids.add(member_id)
+        elif change_type == _ChangeType.ADD_LEARNER and peer_urls.keys() - voter_ids:
+            continue  # etcd allows one learner.
         elif all(map(urls.isdisjoint, peer_urls.values())):
             peer_urls[member_id] = urls
             if change_type == _ChangeType.ADD_VOTER:

@@ -29,6 +29,7 @@ from detnewton.storage.consensus.etcd.gateway import (
     open_gateway,
 )
 from detnewton.storage.consensus.store import (
+    LEADER_KEY,
     RESERVED_PREFIX,
     Condition,
     Delete,
@@ -129,6 +130,7 @@ class EtcdStore(Store):
         entries = await self._read_pages(*get_key_bounds(prefix, after, reverse), limit, reverse)
         async with self._limit_read():
             if not allow_stale:
+                await self._verify_leader_record()
                 await self._check_voter_count()
             self._check_database_origin()
         return entries
@@ -162,8 +164,9 @@ class EtcdStore(Store):
             response = await self._send_transaction(body)
             self._check_database_origin()
             try:
+                await self._verify_leader_record()
                 await self._check_voter_count()
-            except NotConnectedError as error:
+            except (NotConnectedError, StoreUnavailableError) as error:
                 raise GatewayError(str(error)) from error  # The transaction was sent.
             return response
 
@@ -174,6 +177,15 @@ class EtcdStore(Store):
         """Call this after a request."""
         if self.has_copied_database():
             raise GatewayError(COPY_PROBLEM)
+
+    async def _verify_leader_record(self) -> None:
+        """A member with a corrupt leader's record skips every fenced write, so its other values are intact but stale.
+
+        Call this after a request. Each write of that record compares its value, so none can replace a corrupt one.
+        """
+        request = {"key": LEADER_KEY.encode(), "serializable": True}
+        for item in (await self.gateway.call_method("kv/range", request, RangeResponse)).kvs:
+            self._decode_entry(item)
 
     async def _check_voter_count(self) -> None:
         """Call this after a request. A quorum of too few voters is no majority of the configured replicas.
@@ -221,7 +233,10 @@ class EtcdStore(Store):
     async def _read_through_log(self, keys: tuple[str, ...]) -> TransactionResponse:
         while True:
             try:
-                return await self._send_transaction({"success": _encode_reads(keys), "failure": _EMPTY_WRITE})
+                response = await self._send_transaction({"success": _encode_reads(keys), "failure": _EMPTY_WRITE})
+                if keys:
+                    await self._verify_leader_record()
+                return response
             except NotConnectedError:
                 raise
             except GatewayError:

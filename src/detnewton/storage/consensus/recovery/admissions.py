@@ -8,6 +8,10 @@ admission or an eviction waits until a majority of N runs voters.
 An eviction replaces a replica's member by a placeholder that names the replica, and its next admission removes that.
 The member may still run, and Raft counts it until its leader has applied the removal, which only the next membership
 change proves. So a learner, the barrier, exists from before the removal until after it, and defers every confirmation.
+
+etcd has no conditional membership change, and a removal can be delayed for any time. So the barrier names the member,
+and any replica that removes the barrier removes that member first. A delayed removal then finds no such member. etcd
+allows one learner, so no second eviction and no admission can begin in between.
 """
 
 import asyncio
@@ -18,7 +22,12 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
 from detnewton.storage.consensus.etcd.gateway import Member, MemberList
-from detnewton.storage.consensus.etcd.placeholders import build_barrier_url, build_eviction_url, build_placeholder_url
+from detnewton.storage.consensus.etcd.placeholders import (
+    build_barrier_url,
+    build_eviction_url,
+    build_placeholder_url,
+    parse_barrier_target,
+)
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase, Report
@@ -40,6 +49,8 @@ class Admissions:
         self._peers = peers
         self._lock = asyncio.Lock()
         self._admission_times: dict[str, float] = {}
+        self._barrier_times: dict[int, float] = {}
+        """By member id: the monotonic time at which `remove_abandoned_barrier` first saw the current barrier."""
 
     @property
     def _voter_capacity(self) -> int:
@@ -91,7 +102,7 @@ class Admissions:
             self._require_running_majority(members, reports)
             members = await self._vacate_voter(members, [])
             for member in [member for member in members if member.name == name]:
-                members = await self._vacate_voter(await self._remove_behind_barrier([member]), [])
+                members = await self._vacate_voter(await self._remove_behind_barrier(member.member_id), [])
             if _count_voters(members) < self._voter_capacity:
                 await self._call_cluster("add", {"peerURLs": [build_eviction_url(name)]})
                 logger.warning("evicted replica %s, which does not answer. It rejoins when it returns", name)
@@ -99,14 +110,32 @@ class Admissions:
     async def commit_barrier(self) -> None:
         """Return once etcd's leader has applied every committed change. Until then, Raft accepts no other."""
         async with self._lock:
-            await self._remove_behind_barrier([])
+            await self._remove_behind_barrier(0)
 
-    async def _remove_behind_barrier(self, running_members: list[Member]) -> list[Member]:
-        members = await self._call_cluster("add", {"peerURLs": [build_barrier_url()], "isLearner": True})
-        for member in running_members:
-            await self._add_placeholders(self._voter_capacity)
-            await self._remove_member(member)
-        return await self._remove_member(next(member for member in members if member.is_barrier))
+    async def remove_abandoned_barrier(self, timeout_seconds: float) -> None:
+        """Call periodically on every replica. The one that added a barrier may be paused while its member leads."""
+        barriers, now = [member for member in await self._store.list_members() if member.is_barrier], time.monotonic()
+        self._barrier_times = {item.member_id: self._barrier_times.get(item.member_id, now) for item in barriers}
+        for barrier in barriers:
+            if now - self._barrier_times[barrier.member_id] >= timeout_seconds:
+                async with self._lock:
+                    await self._remove_learner(barrier)
+
+    async def _remove_behind_barrier(self, target_id: int) -> list[Member]:
+        """Remove the voter `target_id`, whose member may be running."""
+        url = build_barrier_url(target_id)
+        members = await self._call_cluster("add", {"peerURLs": [url], "isLearner": True})
+        barrier = next((member for member in members if url in member.peer_urls), None)
+        return await self._remove_learner(barrier) if barrier else members
+
+    async def _remove_learner(self, learner: Member) -> list[Member]:
+        """If `learner` is a barrier, remove its target first."""
+        target_id = parse_barrier_target(learner.peer_urls[0])
+        members = await self._call_cluster("list", {}) if target_id else []
+        while target := next((member for member in members if member.member_id == target_id), None):
+            has_spare_voter = _count_voters(members) >= self._voter_capacity
+            members = await (self._remove_member(target) if has_spare_voter else self._add_placeholder(members))
+        return await self._remove_member(learner)
 
     async def restore_voter_count(self, require_membership: Callable[[], Awaitable[None]]) -> None:
         """Undo what concurrent changes have left: too few voters, or surplus ones."""
@@ -116,9 +145,9 @@ class Admissions:
                 members = await self._call_cluster("list", {})
                 await require_membership()
                 if (surplus := self._find_surplus_member(members)) and surplus.is_learner:
-                    await self._remove_member(surplus)
+                    await self._remove_learner(surplus)
                 elif surplus:
-                    await self._remove_behind_barrier([surplus])
+                    await self._remove_behind_barrier(surplus.member_id)
                 await self._add_placeholders(self._membership.replica_count - 1)
 
     def _find_surplus_member(self, members: list[Member]) -> Member | None:
@@ -141,8 +170,9 @@ class Admissions:
     async def _vacate_voter(self, members: list[Member], former_members: list[Member]) -> list[Member]:
         """Remove any learner and `former_members`, and leave room for one voter."""
         for member in [member for member in members if member.is_learner]:
-            members = await self._remove_member(member)
-        for member in [member for member in former_members if not member.is_learner]:
+            members = await self._remove_learner(member)
+        remaining_ids = {member.member_id for member in members}
+        for member in [member for member in former_members if member.member_id in remaining_ids]:
             await self._add_placeholders(self._voter_capacity)
             members = await self._remove_member(member)
         for member in [member for member in members if member.is_placeholder and not member.evicted_name]:
@@ -151,12 +181,15 @@ class Admissions:
         return members
 
     async def _add_placeholders(self, voter_count: int) -> None:
-        """Concurrent callers choose the same URL, which etcd accepts only once."""
         members = await self._call_cluster("list", {})
         while _count_voters(members) < voter_count:
-            urls = map(build_placeholder_url, itertools.count())
-            url = next(url for url in urls if not any(url in member.peer_urls for member in members))
-            members = await self._call_cluster("add", {"peerURLs": [url]})
+            members = await self._add_placeholder(members)
+
+    async def _add_placeholder(self, members: list[Member]) -> list[Member]:
+        """Concurrent callers choose the same URL, which etcd accepts only once."""
+        urls = map(build_placeholder_url, itertools.count())
+        url = next(url for url in urls if not any(url in member.peer_urls for member in members))
+        return await self._call_cluster("add", {"peerURLs": [url]})
 
     async def _remove_member(self, member: Member) -> list[Member]:
         return await self._call_cluster("remove", {"ID": str(member.member_id)})

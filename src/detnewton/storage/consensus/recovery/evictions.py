@@ -49,17 +49,28 @@ class Evictions:
         )
 
     async def update_evictions(self) -> None:
-        """Call periodically. etcd's leader evicts, so that evictions do not race with each other."""
+        """Call periodically."""
         with suppress(StoreError, PeerError):
-            if self._state.is_raft_leader:
-                for name in self._peers.list_silent_names():
-                    if name not in self._peers.evicted_names:
-                        await self._admissions.evict_replica(name)
+            silent_names = [name for name in self._peers.list_silent_names() if name not in self._peers.evicted_names]
+            if silent_names and await self._is_evictor(silent_names):
+                for name in silent_names:
+                    await self._admissions.evict_replica(name)
         with suppress(StoreError):
             if self._state.problem is None:
                 members = await self._store.list_members()
                 self.applied_ids = {item.evicted_name: item.member_id for item in members if item.evicted_name}
                 self._peers.evicted_names = set(self.applied_ids)
+
+    async def _is_evictor(self, silent_names: list[str]) -> bool:
+        """One replica evicts, to avoid conflicts: that of etcd's leader or, if it is silent, the first by name."""
+        status, own_name = self._state.voter_status, self._peers.caller.name
+        if self._state.is_raft_leader:
+            return True
+        if self._state.problem or status is None or any(name < own_name for name in self._peers.list_quorum_names()):
+            return False
+        return any(
+            item.member_id == status.leader and item.name in silent_names for item in await self._store.list_members()
+        )
 
     async def read_log_report(self) -> LogReport:
         """Read the local log, whether or not its member runs."""

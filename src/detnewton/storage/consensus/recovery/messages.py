@@ -80,6 +80,8 @@ class Caller(msgspec.Struct, frozen=True):
     name: str
     url: str
     move_count: int = 0
+    membership: Membership | None = None
+    """Set by a leader that is about to add the recipient, whose configuration may name no current replica."""
 
 
 class AdmissionRequest(msgspec.Struct, frozen=True):

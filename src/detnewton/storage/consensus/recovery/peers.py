@@ -122,11 +122,16 @@ class Peers:
         return {name: last_time - first_time for name, (first_time, last_time) in self._silent_intervals.items()}
 
     def list_silent_names(self) -> list[str]:
-        """Return the replicas that no answering replica reaches, and that one has not for the eviction timeout."""
-        views = [report.silent_seconds for name, report in self._last_reports.items() if name in self.urls]
+        """Return the replicas that no running replica reaches, and that one has not for the eviction timeout."""
+        reports = [report for name, report in self._last_reports.items() if name in self.urls]
+        views = [report.silent_seconds for report in reports if not report.is_stopped]
         views.append(self.get_silent_seconds())
         names = [name for name in self.urls if all(name in view for view in views)]
         return [name for name in names if max(view[name] for view in views) >= self._timeouts.eviction]
+
+    def list_quorum_names(self) -> list[str]:
+        """Return the replicas whose members had a quorum at the last request."""
+        return [name for name, report in self._last_reports.items() if name in self.urls and report.has_quorum]
 
     def expire_silent_replicas(self) -> None:
         """A forced recovery declares the absent replicas lost, so their eviction needs no further timeout."""
@@ -185,17 +190,19 @@ class Peers:
             raise PeerError(f"{name} is not one of the replicas")
         return await self._send_request(name, self.urls[name], method, body, response_type, timeout_seconds)
 
-    async def fetch_outside_report(self, replica: ReplicaConfig) -> Report | None:
+    async def fetch_outside_report(self, replica: ReplicaConfig, *, sends_membership: bool = False) -> Report | None:
         """Ask a replica that is about to be added, or has been removed."""
         current = self.membership.current
+        caller = replace(self.caller, membership=current) if sends_membership else self.caller
         with suppress(PeerError):
-            report = await self._send_request(
-                replica.name, replica.url, "report", self.caller, Report, self._timeouts.read
-            )
+            report = await self._send_request(replica.name, replica.url, "report", caller, Report, self._timeouts.read)
             if report.name == replica.name:
                 if replica == current.removed_replica and report.is_stopped:
                     self._retired_generation = current.generation
-                self._adopt_membership(report)
+                if not self.membership.has_read_store:  # The replica may have kept running since before a restore.
+                    self._adopt_membership(report)
+                if report.membership:
+                    self.membership.outside_generations[replica.name] = report.membership.generation
                 return report
         return None
 

@@ -10,6 +10,9 @@ may be old or empty. There are two proofs that the next leader has it.
 2. Every replica has reported, so the greatest log has the write. The members with that log start, and so do just enough
    members with older logs to complete a quorum. These never form a quorum among themselves, so the greatest log wins.
 
+The greatest log must be a voter's. Raft counts a removed member until its leader has applied the removal, so that
+member's log can be the only one left with an acknowledged write.
+
 Rule 2 needs no report from a replica that the greatest log shows as evicted, if a majority of the disks has that entry.
 Every later entry, a readmission included, was then stored by a majority without that replica. Its member may still run
 from a log that precedes the eviction, but too few disks are old enough to vote for it.
@@ -190,7 +193,7 @@ def _plan_restart(
     is_proven = (
         has_all_reports
         and len(voters) >= majority
-        and all(log.position <= best.position for log in voters.values())
+        and all(log.position <= best.position for log in [*voters.values(), *(logs[other] for other in former)])
         and all(log.commit_index <= best.last_index for log in logs.values())
     )
     is_forced = any(report.is_forced for report in reports.values())

@@ -6,18 +6,18 @@ An added replica then joins like one that has lost its disk, and `Admissions` re
 """
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 
 import msgspec
 
 from detnewton.config.consensus import ReplicaConfig
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.membership import FIRST_GENERATION, MEMBERSHIP_KEY, Membership
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.messages import Phase
-from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.store import Condition, Put, StoreError, StoreUnavailableError
 
 _STOPPED_HINT = "if it is being removed and its machine is shut down, pass --stopped"
@@ -28,11 +28,20 @@ class ChangeDelayedError(DetnewtonError):
 
 
 class Reconfiguration:
-    def __init__(self, store: EtcdStore, peers: Peers, admissions: Admissions) -> None:
+    def __init__(
+        self,
+        store: EtcdStore,
+        peers: Peers,
+        admissions: Admissions,
+        read_configured_names: Callable[[], list[str]],
+        timeout_seconds: float,
+    ) -> None:
         self.membership = peers.membership
         self._store = store
         self._peers = peers
         self._admissions = admissions
+        self._read_configured_names = read_configured_names
+        self._timeout_seconds = timeout_seconds
 
     async def read_membership(self) -> None:
         """Adopt the local member's value. A new leader's member has applied every change before its election."""
@@ -69,7 +78,9 @@ class Reconfiguration:
         replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
         # A stopped replica is removed first, because an added one would wait to copy its archive.
         if added and len(replicas) <= len(target) and removed_names.isdisjoint(stopped_names):
-            report = await self._peers.fetch_outside_report(added[0])
+            if len(replicas) < len(target):
+                await self._require_configured(added[0].name)
+            report = await self._peers.fetch_outside_report(added[0], sends_membership=True)
             if not (
                 report
                 and report.phase is Phase.WAITING
@@ -116,6 +127,23 @@ class Reconfiguration:
         voter_names = ["" if member.is_learner else member.evicted_name or member.name for member in members]
         if sorted(voter_names) != sorted(current.list_names()):
             raise ChangeDelayedError("etcd's voters do not match the replicas yet")
+
+    async def _require_configured(self, added_name: str) -> None:
+        """A disk from before the growth knows only the smaller set: see `MembershipTracker.may_precede_addition`."""
+        caller = self._peers.caller
+        for name in self._peers.list_replica_names():
+            try:
+                configured_names = await (
+                    asyncio.to_thread(self._read_configured_names)
+                    if name == caller.name
+                    else self._peers.call_peer(name, "configuration", caller, list[str], self._timeout_seconds)
+                )
+            except (PeerError, InputError) as error:
+                raise ChangeDelayedError(
+                    f"replica {name} cannot show its configuration; upgrade it if it runs release 0.5.0: {error}"
+                ) from error
+            if added_name not in configured_names:
+                raise ChangeDelayedError(f"copy the configuration that names {added_name} to replica {name}'s machine")
 
     async def _require_retired(self, current: Membership, stopped_names: Collection[str]) -> None:
         """Two removed members that kept running would have a quorum of five with one old disk."""

@@ -11,6 +11,7 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.compatibility import build_refusal_route
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, WitnessRequest
+from detnewton.storage.consensus.membership import FIRST_GENERATION
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Caller, LogReport, PromotionRequest, Report
@@ -21,6 +22,7 @@ T = TypeVar("T")
 
 def build_routes(
     read_report: Callable[[], Awaitable[Report]],
+    read_configured_names: Callable[[], list[str]],
     admissions: Admissions,
     evictions: Evictions,
     comparer: DatabaseComparer,
@@ -31,6 +33,8 @@ def build_routes(
 
     async def exchange_report(caller: Caller) -> Report:
         peers.check_caller(caller)
+        if caller.membership and peers.membership.current.generation < FIRST_GENERATION:
+            peers.membership.adopt_membership(caller.membership)
         # Checking the former URL can take longer than the caller waits.
         if peers.urls.get(caller.name, caller.url) != caller.url and caller.name not in moves:
             moves[caller.name] = start_task(peers.follow_move(caller))
@@ -60,6 +64,7 @@ def build_routes(
     return [
         build_route("report", Caller, exchange_report),
         build_route("log", Caller, read_log_report),
+        build_route("configuration", Caller, lambda _: asyncio.to_thread(read_configured_names)),
         build_route("admission", AdmissionRequest, admissions.admit_learner),
         build_route("promotion", PromotionRequest, promote_learner),
         build_route("witness", WitnessRequest, comparer.is_witness),

@@ -94,10 +94,10 @@ class MemberSupervisor:
         self.state.begin_incarnation(Phase.PREPARING)
         self._log_reader = LogReader(self._member.data_directory)
         await asyncio.to_thread(self._member.database_origin.restore_link)
-        disk = await asyncio.to_thread(self._inspect_disk)
+        disk = await asyncio.to_thread(self._read_disk)
         cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
         if disk.log is None:  # The others need not wait for the repair to learn that.
-            self.state.update_report(disk=disk)
+            self.state.update_report(disk=complete_disk(disk, self._member, self._membership))
         else:
             self._peers.evicted_names = set(disk.log.eviction_ids)
         repaired_peer_names = set(self._peers.urls)  # This replica's own addition does not change them.
@@ -180,6 +180,7 @@ class MemberSupervisor:
         conflict = find_cluster_conflict(etcd_version, cluster_version)
         if conflict is None and cluster_version == 5:
             conflict = find_upgrade_conflict(etcd_version, self._member.read_data_release(), "this replica")
+        disk = complete_disk(disk, self._member, self._membership)
         disk = replace(disk, start_problem=machine_problem or conflict or self.state.start_failure)
         self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version, etcd_release=release)
         if machine_problem:
