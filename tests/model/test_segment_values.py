@@ -1,5 +1,7 @@
 """The segments of `evaluate --by` and of the gate are the categories that training finds in the same column."""
 
+import uuid
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,6 +13,8 @@ from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.optimizer.statistics.segment_sums import SegmentSums
 from detnewton.validation.segments import measure_segments
 from testing.models import build_encoded_model, build_model
+
+UUID = uuid.UUID(int=256)
 
 
 def count_segment_rows(model, columns, directory):
@@ -26,6 +30,11 @@ def count_segment_rows(model, columns, directory):
     [
         ([[True, False, True], [1, 0], ["Yes", "no", "NA"]], {"1": 4, "0": 3, None: 1}),
         ([[True, False, True]], {"true": 2, "false": 1}),
+        ([pa.array([b"\0\1", b"\1\0", b"\0 "], pa.binary(2))], {"\\x0001": 1, "\\x0100": 1, "\\x0020": 1}),
+        (
+            [pa.array([UUID.bytes, None], pa.uuid()), pa.array([UUID.bytes], pa.binary(16)), [str(UUID)]],
+            {str(UUID): 3, None: 1},
+        ),
         ([[7, 8], ["007", "+8", "8"]], {"7": 2, "8": 3}),
         ([[7, 1], ["007", "true", "NA", "news"]], dict.fromkeys(["7", "1", "007", "true", "NA", "news"], 1)),
     ],

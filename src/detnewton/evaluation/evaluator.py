@@ -57,7 +57,7 @@ def evaluate_files(
     models = [model] if baseline is None else [model, baseline]
     if settings.offset is not None:
         models = [replace(item, offset_column=None) for item in models]
-    segment_index, histograms = SegmentIndex(segment_columns), [MarginHistogram() for _ in models]
+    segment_index, histograms = SegmentIndex(segment_columns, model.encoding), [MarginHistogram() for _ in models]
     with tempfile.TemporaryFile() if segment_columns or baseline else io.BytesIO() as file:
         rows, sums = ScoredRows(file, len(models)), np.zeros((len(models), 3))
         for segments, labels, weights, margins in _score_spans(models, input_path, settings, segment_index):
@@ -78,7 +78,7 @@ def evaluate_files(
         if baseline:
             report = replace(report, baseline=compute_metrics(statistics[1]), difference=compare_all_rows(rows))
         if segment_columns:
-            indices, values = segment_index.merge_segments(model.encoding)
+            indices, values = segment_index.merge_segments()
             if len(values) < len(indices):
                 rows.renumber_segments(indices)
             report = replace(report, segments=evaluate_segments(rows, values))

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import compress
 from typing import Any
 
@@ -12,18 +13,26 @@ from detnewton.errors import InputError, format_names
 from detnewton.model.categories import find_representatives
 from detnewton.model.cell_text import fold_name
 from detnewton.model.encoder import restore_float_type
-from detnewton.model.encoding import Encoding
+from detnewton.model.encoding import CategoryType, Encoding, list_id_columns
+from detnewton.model.id_types import IdType
+from detnewton.model.ids.arrow_cells import choose_id_type
+from detnewton.model.ids.identities import IDENTITY_RULES
 from detnewton.readers import cells
 from detnewton.readers.segment_columns import format_segment_value
 from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
 MAX_SEGMENT_COUNT = 1_000_000
+_CATEGORY_TYPES = dict.fromkeys([IdType.NUMBER, IdType.INTEGER], CategoryType.BOOLEAN)
 
 
 class SegmentIndex:
     """Values are compared as categories are, so 7 in one file and "7" in another are one segment."""
 
-    def __init__(self, column_names: Sequence[str]) -> None:
+    def __init__(self, column_names: Sequence[str], encoding: Encoding | None) -> None:
+        """`encoding` has the types of the columns that the model reads."""
+        features, fields = (encoding.columns, encoding.id_fields or ()) if encoding else ((), ())
+        self._category_types = {fold_name(column.name): column.category_type for column in features}
+        self._id_types = {fold_name(column.name): column.id_type for column in list_id_columns(fields)}
         self.column_names = list(dict.fromkeys(column_names))
         self._segment_indices: dict[tuple[int, ...], int] = {}
         self._codes_by_text: dict[str, int] = {}
@@ -55,24 +64,30 @@ class SegmentIndex:
             raise InputError(f"--by {format_names(self.column_names)} gives over {MAX_SEGMENT_COUNT} segments")
         return indices[row_indices]
 
-    def merge_segments(self, encoding: Encoding | None) -> tuple[np.ndarray, list[dict[str, str | None]]]:
+    def merge_segments(self) -> tuple[np.ndarray, list[dict[str, str | None]]]:
         """Return the final index of each result of `read_segments`, and each final segment's value by column.
 
-        A column has its type in `encoding`, or else the type that all its values show. A missing cell's value is None.
+        A column has its type in the model, or else the type that all its values show. A missing cell's value is None.
         """
-        types = {fold_name(column.name): column.category_type for column in (encoding.columns if encoding else ())}
         texts, columns = list(self._codes_by_text), []
         for name, codes in zip(self.column_names, zip(*self._segment_indices, strict=True), strict=True):
-            representatives = find_representatives({texts[code] for code in codes}, types.get(fold_name(name)))
+            id_type = self._id_types.get(key := fold_name(name))
+            default_type = _CATEGORY_TYPES.get(id_type, CategoryType.TEXT) if id_type else None
+            category_type = self._category_types.get(key) or default_type
+            representatives = find_representatives({texts[code] for code in codes}, category_type)
             columns.append([representatives[texts[code]] or None for code in codes])
         merged: dict[tuple[str | None, ...], int] = {}
-        indices = np.array([merged.setdefault(key, len(merged)) for key in zip(*columns, strict=True)])
-        return indices, [dict(zip(self.column_names, key, strict=True)) for key in merged]
+        indices = np.array([merged.setdefault(values, len(merged)) for values in zip(*columns, strict=True)])
+        return indices, [dict(zip(self.column_names, values, strict=True)) for values in merged]
 
     def _read_codes(self, span: RowSpan, name: str) -> np.ndarray:
         parts = []
         for _, part, stored in read_column_parts(replace(span, read_batches=lambda _name: None), [name]):
+            stored = stored.cast(stored.type.storage_type) if stored.type == pa.uuid() else stored
             values, indices = cells.factorize_categories(stored, name, part)
+            id_type = choose_id_type(stored.type) if pa.types.is_fixed_size_binary(stored.type) else None
+            if (id_type := id_type or self._id_types.get(fold_name(name))) in (IdType.BINARY, IdType.UUID):
+                values = map(partial(_identify_bytes, id_type), values)
             is_used = np.bincount(indices) > 0
             codes = np.zeros(len(is_used), np.int64)
             codes[is_used] = list(map(self._find_code, compress(restore_float_type(values, stored), is_used.tolist())))
@@ -86,3 +101,8 @@ class SegmentIndex:
             if is_cacheable:
                 self._codes_by_cell[cell] = code
         return code
+
+
+def _identify_bytes(id_type: IdType | None, cell: Any) -> Any:
+    content = cell.encode() if isinstance(cell, str) else cell
+    return IDENTITY_RULES[id_type].identify_cell(content) if isinstance(content, bytes) else cell
