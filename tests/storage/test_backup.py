@@ -6,6 +6,7 @@ import pytest
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.reporting.versions import describe_version
+from detnewton.storage.audit.auditor import audit_directory
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.errors import CorruptFileError, UnknownVersionError
@@ -47,6 +48,25 @@ async def test_restore_passes_the_version_that_readers_have_seen(deployment, sta
     replicas = await start_replicas(name="restored")
     model = (await replicas[1].log.read_channel(Channel.PUBLISHED)).decode_model()
     assert (model.version, model.coefficients) == (11, commits[1].model.coefficients)
+
+
+@pytest.mark.parametrize("minimum_version", [0, 1, 7])
+async def test_restore_of_a_backup_without_versions_skips_the_minimum_version(
+    start_replicas, tmp_path, minimum_version
+):
+    (source,) = await start_replicas(1)
+    await source.log.save_documents({"schedule": b"paused"}, FENCE)
+    create_backup(source.data_directory, tmp_path / "backup")
+    for index in range(3):
+        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}", minimum_version)
+    leader, _, follower = await start_replicas(name="restored")
+    assert await follower.log.read_channel(Channel.PUBLISHED) is None
+    assert follower.log.get_documents() == {"schedule": b"paused"}
+    if minimum_version:
+        assert audit_directory(follower.data_directory).version_count == minimum_version
+    await leader.append_commit(state=RetrainState.PUBLISHED)
+    assert (await follower.log.read_channel(Channel.PUBLISHED)).version == minimum_version + 1
+    assert not any([await follower.log.read_version(version) for version in range(1, minimum_version + 1)])
 
 
 @pytest.mark.parametrize("last_state", [None, RetrainState.REJECTED, RetrainState.CANDIDATE])

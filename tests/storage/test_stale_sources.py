@@ -21,7 +21,7 @@ from testing.retrains import publish_snapshot
 from testing.snapshot_files import write_snapshots
 from testing.waiting import wait_until
 from tests.storage.clusters import get_data_directory
-from tests.storage.replicas import FENCE, publish_versions
+from tests.storage.replicas import FENCE, PUBLISHED, publish_versions
 
 
 @pytest.mark.parametrize("options", [[], ["--tls"]])
@@ -103,3 +103,60 @@ async def test_majority_of_stopped_disks_is_a_source_unless_a_commit_may_follow(
     shutil.rmtree(leader.data_directory)
     with pytest.raises(HistoryUnavailableError, match="--allow-stale") if has_unknown_commit else nullcontext():
         assert (await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")).omissions == []
+
+
+async def stop_with_replica_lists(replicas):
+    for replica in replicas:
+        await replica.stop()
+        replica.index.write_replica_list(
+            ReplicaList(urls={item.name: item.url for item in replicas}, ca_certificate=None)
+        )
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+@pytest.mark.parametrize("omission", ["version 3", "a change of the control state"])
+async def test_all_disks_are_no_source_after_a_crash_between_a_commit_and_its_indexing(
+    start_replicas, tmp_path, replica_count, omission
+):
+    leader, *_ = replicas = await start_replicas(replica_count)
+    await publish_versions(leader, 2)
+    for replica in replicas:
+        await replica.wait_until_complete(2)
+    states = [replica.index.state_path.read_bytes() for replica in replicas]
+    if omission == "version 3":
+        await leader.append_commit(state=PUBLISHED)
+    else:
+        await leader.log.save_documents({"schedule": b"paused"}, FENCE)
+    await stop_with_replica_lists(replicas)
+    assert (await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "complete")).omissions == []
+
+    for replica, state in zip(replicas, states, strict=True):
+        replica.index.state_path.write_bytes(state)
+    with pytest.raises(HistoryUnavailableError, match=f"may lack {omission}"):
+        await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "refused")
+    report = await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "stale", allows_stale=True)
+    assert report.version == 2 and omission in report.omissions[0]
+
+
+async def test_revert_and_deletion_are_indexed_before_they_are_acknowledged(start_replicas):
+    leader, *_ = await start_replicas()
+    await publish_versions(leader, 2)
+    await leader.log.republish_version(1, FENCE)
+    assert leader.index.read_state().version == 3
+    await leader.log.remove_model("default", FENCE)
+    assert leader.index.read_state().version == 4
+
+
+async def test_list_of_the_newest_disk_decides_whether_all_disks_are_present(start_replicas, tmp_path):
+    """The deployment has grown from one replica to five since the first disk stopped."""
+    old, leader, other = replicas = await start_replicas()
+    await publish_versions(leader, 1)
+    await old.wait_until_complete(1)
+    await stop_with_replica_lists([old])
+    await publish_versions(leader, 1)
+    await stop_with_replica_lists(replicas[1:])
+    urls = {f"replica-{index}": other.url for index in range(5)}
+    leader.index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None))
+    shutil.rmtree(other.data_directory)
+    with pytest.raises(HistoryUnavailableError, match="no replica answers"):
+        await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")

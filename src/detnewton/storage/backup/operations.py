@@ -9,17 +9,19 @@ import msgspec
 
 from detnewton.errors import InputError
 from detnewton.files import create_directory, sync_path
+from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.model import Model
 from detnewton.storage.backup.history_copy import OPTION_HINT, HistoryCopy, append_in_batches, start_new_cluster
 from detnewton.storage.backup.staleness import check_sources_current
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
-from detnewton.storage.log.entry import EncodedEntry, build_placeholder_entry, build_republish_entry
+from detnewton.storage.log.entry import EncodedEntry, Entry, build_placeholder_entry, build_republish_entry
 from detnewton.storage.log.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.storage.log.offline import open_indexes
 
 MAX_VERSION_GAP = 100_000
 _STALE_SOURCE_HINT = (
-    "back up a ready replica, or a directory that contains the data directories of all stopped replicas. "
-    "To accept the loss of later changes, pass --allow-stale"
+    "start the replicas and back up a ready one, or back up a directory that contains the data directories of all "
+    "replicas after a clean stop. To accept the loss of later changes, pass --allow-stale"
 )
 
 
@@ -74,6 +76,8 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
+        if minimum_version and not target.state.version:
+            target.append_entries([_build_initial_placeholder()])
         if target.state.version:
             append_in_batches(target, _build_gap_entries(target, minimum_version, copy.may_lack_publication))
         start_new_cluster(target, target.state.head, target.read_root(target.state.head), minimum_version)
@@ -109,6 +113,40 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
         yield target
         target.path.rename(data_directory / HISTORY_DIRECTORY_NAME)
     sync_path(data_directory)
+
+
+def _build_initial_placeholder() -> EncodedEntry:
+    """Return version 1 for a backup without versions. Every entry needs a model, and this one is never served."""
+    model = Model(
+        version=1,
+        snapshot="",
+        feature_names=[],
+        coefficients=[],
+        intercept=0.0,
+        l2=0.0,
+        converged=False,
+        coverage=0.0,
+        missing_shards=[],
+        round_count=0,
+        pooled_round_count=0,
+    )
+    entry = Entry(
+        version=1,
+        parent_digest=None,
+        committed_at=0.0,
+        retrain_id="",
+        model_name=DEFAULT_MODEL,
+        is_candidate=False,
+        is_renewal=True,
+        models={},
+        source_version=None,
+        record_digest=None,
+        dependency_digests=[],
+        outcome=None,
+        summary=msgspec.Raw(b"null"),
+        model=msgspec.Raw(msgspec.json.encode(model)),
+    )
+    return EncodedEntry.encode_entry(entry)
 
 
 def _build_gap_entries(target: VersionIndex, minimum_version: int, copies_all: bool) -> Iterator[EncodedEntry]:

@@ -18,12 +18,14 @@ from detnewton.storage.consensus.directory import DATABASE_NAME
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log import offline
 from detnewton.storage.log.documents import find_heads
+from detnewton.storage.log.head import Head
 from detnewton.storage.log.index import VersionIndex
 from detnewton.storage.log.replica_list import ReplicaList
 
 _TIMEOUT = aiohttp.ClientTimeout(total=15, sock_connect=5)
 """A replica without a quorum takes up to 10 s to answer."""
 _POLL_INTERVAL_SECONDS = 0.05
+_INDEXING_TIMEOUT_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 0.5
 _MAX_REPLICA_COUNT = 5
 
@@ -35,34 +37,64 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
     """
     listing_sources = [source for source in sources if source.replica_list_path.exists()]
     disks = [source for source in sources if source in listing_sources or source.has_store()]
-    if listing_sources:
-        replicas = _read_replica_list(listing_sources)
+    if not disks:
+        return
+    replicas = _read_replica_list(listing_sources) if listing_sources else None
+    if replicas:
         replica_count, cause = len(replicas.urls), "no replica answers"
-        if len(disks) < replica_count and (answers := _collect_answers(replicas)):
-            for health in answers[-1:] if answers[-1].is_ready else answers:
-                _wait_for_changes(sources, health)
-            return
     else:
         is_single = any((source.store_path / DATABASE_NAME).exists() for source in sources)
         replica_count = 1 if is_single else _MAX_REPLICA_COUNT
         cause = "no replica can be asked, because history/replicas is missing, as it is before release 0.4.0"
-    if 0 < len(disks) < replica_count and not _has_current_majority(disks, replica_count):
+    if len(disks) >= replica_count and _wait_for_indexing(disks) is None:
+        return
+    if replicas and (answers := _collect_answers(replicas)):
+        for health in answers[-1:] if answers[-1].is_ready else answers:
+            _wait_for_changes(sources, health)
+        if answers[-1].is_ready:
+            return
+    elif len(disks) < replica_count and _count_committed_disks(disks) < compute_majority(replica_count):
         version = max(source.state.version for source in sources)
         raise HistoryUnavailableError(
             f"{cause}: if one continued after the source had stopped, it has versions above {version} or other changes"
         )
+    if (head := _wait_for_indexing(disks)) is not None:
+        is_version = head.version > max(disk.state.version for disk in disks)
+        raise HistoryUnavailableError(
+            f"the source may lack {f'version {head.version}' if is_version else 'a change of the control state'}: "
+            f"it holds a part of commit {head.sequence_number}, and only a ready replica shows whether that was saved"
+        )
 
 
-def _has_current_majority(disks: Sequence[VersionIndex], replica_count: int) -> bool:
-    """A commit after the newest head of a majority would have left its root on one of those disks."""
-    heads = [disk.state.head for disk in disks if disk.state.head.sequence_number]
-    if len(heads) < compute_majority(replica_count):
-        return False
-    sequence_number = max(head.sequence_number for head in heads)
-    return all(head.sequence_number <= sequence_number for disk in disks for head in find_heads(disk.blobs))
+def _count_committed_disks(disks: Sequence[VersionIndex]) -> int:
+    return sum(disk.state.head.sequence_number > 0 for disk in disks)
+
+
+def _wait_for_indexing(disks: Sequence[VersionIndex]) -> Head | None:
+    """Return the head of the newest root on `disks`, or None once the state of one of them has reached it.
+
+    A commit leaves its root on a majority of the disks before it is saved, and is indexed only afterwards.
+    """
+    heads = [head for disk in disks for head in find_heads(disk.blobs)]
+    newest = max(heads, key=lambda head: head.sequence_number, default=Head())
+    deadline = time.monotonic() + _INDEXING_TIMEOUT_SECONDS
+    while all(disk.state.head.sequence_number < newest.sequence_number for disk in disks):
+        if time.monotonic() >= deadline:
+            return newest
+        _reload_states(disks)
+    return None
+
+
+def _reload_states(sources: Sequence[VersionIndex]) -> None:
+    time.sleep(_POLL_INTERVAL_SECONDS)
+    for source in sources:
+        with suppress(CorruptFileError):
+            source.state = source.read_state()
 
 
 def _read_replica_list(sources: Sequence[VersionIndex]) -> ReplicaList:
+    """Prefer the newest source's: the set of replicas may have changed since an older one stopped."""
+    sources = sorted(sources, key=lambda source: -source.state.head.sequence_number)
     for source in sources[:-1]:
         with suppress(CorruptFileError):
             return source.read_replica_list()
@@ -133,10 +165,7 @@ def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
             raise HistoryUnavailableError(
                 f"the source lacks {missing}, which {health.replica} has: it is stopped, cut off or still catching up"
             )
-        time.sleep(_POLL_INTERVAL_SECONDS)
-        for source in sources:
-            with suppress(CorruptFileError):
-                source.state = source.read_state()
+        _reload_states(sources)
 
 
 def _describe_missing_changes(sources: Sequence[VersionIndex], health: Health) -> str | None:

@@ -43,7 +43,11 @@ class Appender:
     async def append_entry(
         self, encoded: EncodedEntry, blobs: Mapping[str, bytes], fence: Condition, writes: Writes
     ) -> None:
-        """Save `encoded`, whose parent is the follower's latest entry, and `writes` in one commit."""
+        """Save `encoded`, whose parent is the follower's latest entry, and `writes` in one commit.
+
+        Only a round is indexed in the background. An operator's change is in the local index, from which a backup
+        copies, before it is acknowledged.
+        """
         version, subject = encoded.entry.version, f"version {encoded.entry.version}"
         async with self._lock:
             await self.finish_indexing()
@@ -51,6 +55,8 @@ class Appender:
                 successor = head.build_successor(version, encoded.digest)
                 new_head = await self._replicate_commit(successor, {**blobs, encoded.digest: encoded.data}, writes)
                 if await self._move_head(fence, head, new_head, subject):
+                    if encoded.entry.record_digest is None:
+                        await self.finish_indexing()
                     return
         if self._follower.head.version < version or (await self._archive.read_entry(version)).digest != encoded.digest:
             raise CommitRejectedError(f"{subject} was not saved: another commit has taken that number")
