@@ -167,8 +167,8 @@ def test_invalid_name_writes_nothing(tmp_path, name):
 
 
 def test_unknown_format_version_is_refused(config, tmp_path):
-    (tmp_path / "credentials/workers/single.json").write_text('{"format_version": 2}')
-    with pytest.raises(InputError, match="format version 2, expected 1"):
+    (tmp_path / "credentials/workers/single.json").write_text('{"format_version": 3}')
+    with pytest.raises(InputError, match="format version 3, expected 1 or 2"):
         load_worker_credentials(config, "single")
 
 

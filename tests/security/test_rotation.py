@@ -1,14 +1,23 @@
 """`credential rotate`."""
 
+import subprocess
+from pathlib import Path
+
 import pytest
 
 from detnewton import Client, InputError
 from detnewton.client import CertificateError
 from detnewton.config.security import SecurityConfig
 from detnewton.security.authority import create_credentials, issue_credentials
-from detnewton.security.credentials import load_replica_credentials, read_token
+from detnewton.security.credentials import (
+    load_relay_credentials,
+    load_replica_credentials,
+    load_worker_credentials,
+    read_token,
+)
 from detnewton.security.rotation import ROTATION_TARGETS, RotationPhase, rotate_authority
 from detnewton.security.tokens import Role
+from testing.commands import run_command, run_successfully
 from testing.rolling_deployment import run_rolling_deployment
 from testing.shards import write_shards
 
@@ -83,3 +92,61 @@ def test_phase_can_be_repeated_but_not_skipped(enter_phase, tmp_path):
         expected = read_files()
         enter_phase(phase)
         assert read_files() == expected
+
+
+def test_running_workers_and_relays_train_in_every_phase(tmp_path):
+    with run_rolling_deployment(tmp_path, relay_count=1) as deployment:
+        for hour, phase in enumerate(RotationPhase):
+            write_shards(tmp_path / f"data/hour-{hour}", shard_count=1)
+            (tmp_path / f"data/hour-{hour}/_SUCCESS").touch()
+            deployment.rotate_credentials(phase)
+            client = deployment.create_client("operator")
+            deployment.restart_nodes(client)
+            assert (
+                client.wait_for_retrain(client.submit_retrain(f"hour-{hour}"), timeout_seconds=60).state == "published"
+            )
+
+
+@pytest.fixture
+def deployment_directory(tmp_path):
+    """The credentials that release 0.5.0 issued."""
+    archive_path = Path(__file__).parents[1] / "upgrade/release_0_5/deployment.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xJf", archive_path], cwd=tmp_path, check=True)
+    return tmp_path / "deployment"
+
+
+def load_signed_tokens(directory):
+    """Return the tokens of a relay, a pool, a designated worker and a standby, and the nodes that verify them."""
+    config = SecurityConfig(directory=str(directory / "credentials"))
+    relay, replica = load_relay_credentials(config, "relay-0"), load_replica_credentials(config, "replica-0")
+    workers = [load_worker_credentials(config, name) for name in ("pool", "small", "standby")]
+    return [node.token for node in (relay, *workers)], [replica.verifier, relay.verifier]
+
+
+@pytest.mark.parametrize("options", [[], ["--only=signing-key"]])
+def test_signed_tokens_are_accepted_across_one_phase_and_refused_after_the_last(deployment_directory, options):
+    (deployment_directory / "credentials/workers/._pool.json").write_bytes(b"\0\5\26\7")
+    phases = [load_signed_tokens(deployment_directory)]
+    for phase in [["prepare", *options], ["activate"], ["activate"], ["finish"]] * 2:
+        run_successfully("credential", "rotate", *phase, "--config", deployment_directory / "deployment.toml")
+        phases.append(load_signed_tokens(deployment_directory))
+    claims = list(map(phases[0][1][0].verify_token, phases[0][0]))
+    assert all(claims)
+    presented_keys = [0, 0, 1, 1, 1, 1, 2, 2, 2]
+    accepted_keys = [{0}, {0, 1}, {0, 1}, {0, 1}, {1}, {1, 2}, {1, 2}, {1, 2}, {2}]
+    for (tokens, _), key in zip(phases, presented_keys, strict=True):
+        for (_, verifiers), keys in zip(phases, accepted_keys, strict=True):
+            for verifier in verifiers:
+                assert list(map(verifier.verify_token, tokens)) == (claims if key in keys else [None] * 4)
+
+
+def test_activation_signs_no_token_of_an_earlier_key(deployment_directory):
+    config = ["--config", deployment_directory / "deployment.toml"]
+    path = deployment_directory / "credentials/workers/small.json"
+    old_content = path.read_text()
+    for phase in (*RotationPhase, "prepare"):
+        run_successfully("credential", "rotate", phase, *config)
+    path.write_text(old_content)
+    result = run_command("credential", "rotate", "activate", *config)
+    assert result.returncode == 2 and "small.json has an invalid token" in result.stderr
+    assert "next phase is `activate`" in run_command("credential", "rotate", "finish", *config).stderr

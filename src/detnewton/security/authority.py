@@ -28,7 +28,6 @@ from detnewton.security.tokens import (
     PoolClaims,
     RelayClaims,
     Role,
-    TokenVerifier,
     WorkerClaims,
     sign_claims,
     validate_label,
@@ -44,6 +43,8 @@ class CredentialRotation(msgspec.Struct, frozen=True):
     other_ca: KeyPair | None
     """Trusted beside the one that signs: the new one until the rotation is active, and then the old one."""
     is_active: bool = False
+    signing_key: bytes | None = None
+    """The new one."""
 
 
 class AuthoritySecrets(Secrets, frozen=True, kw_only=True):
@@ -118,8 +119,8 @@ def issue_worker_credential(
     if designated_shards and is_designated is False:
         raise InputError(f"a credential with its shard's name is always designated: choose another name than {name!r}")
     if is_designated is None and len(designated_shards) < len(shards):
-        verifier = TokenVerifier(authority.replica.public_key, revoked_names)
-        tokens = (item for other in path.parent.glob("*.json") for item in read_secrets(other, WorkerSecrets).tokens)
+        verifier = authority.replica.create_verifier(revoked_names)
+        tokens = (item for other in layout.list_worker_paths() for item in read_secrets(other, WorkerSecrets).tokens)
         results = (verifier.verify_token(item.token) for item in tokens if item.shard in shards)
         issued = [claims for claims in results if isinstance(claims, WorkerClaims)]
         designated_shards |= set(shards) - {claims.shard for claims in issued if claims.name != name}
@@ -154,8 +155,13 @@ def _build_files(
     for name, hosts in relays.items():
         directory = layout.get_relay_directory(name)
         key_pair = create_node_certificate(authority.ca, name, hosts, is_client=False)
-        token = sign_claims(RelayClaims(name), signing_key)
-        add_node(directory, key_pair, RelaySecrets(token=token, public_key=authority.replica.public_key))
+        relay_secrets = RelaySecrets(
+            format_version=authority.replica.format_version,
+            public_key=authority.replica.public_key,
+            overlap_public_key=authority.replica.overlap_public_key,
+            token=sign_claims(RelayClaims(name), signing_key),
+        )
+        add_node(directory, key_pair, relay_secrets)
     for name, shards in workers.items():
         files[layout.get_worker_path(name)] = encode_secrets(_sign_worker_tokens(name, shards, signing_key))
     for name, site in pools.items():

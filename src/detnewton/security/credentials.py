@@ -5,6 +5,7 @@ import hmac
 import os
 import re
 import socket
+from collections.abc import Set
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -18,6 +19,8 @@ from detnewton.security.tokens import PoolClaims, Role, TokenVerifier, validate_
 from detnewton.training.retrain.messages import WorkerIdentity
 
 FORMAT_VERSION = 1
+OVERLAP_FORMAT_VERSION = 2
+"""Of a file with two public keys, so that a release which would ignore one of them refuses it."""
 SECRETS_FILE_NAME = "secrets.json"
 _NAME_PATTERN = re.compile(r"\w[\w.=@+-]{0,199}", re.ASCII)
 _Token = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]+\Z")]
@@ -28,17 +31,24 @@ class Secrets(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
 
 
-class ReplicaSecrets(Secrets, frozen=True, kw_only=True):
+class VerifierSecrets(Secrets, frozen=True, kw_only=True):
+    public_key: bytes
+    overlap_public_key: bytes | None = None
+    """Of the new signing key during a rotation."""
+
+    def create_verifier(self, revoked_names: Set[str]) -> TokenVerifier:
+        return TokenVerifier([self.public_key, *filter(None, [self.overlap_public_key])], revoked_names)
+
+
+class ReplicaSecrets(VerifierSecrets, frozen=True, kw_only=True):
     peer_token: _Token
     token_digests: dict[Role, bytes]
-    public_key: bytes
     overlap_digests: dict[Role, bytes] = msgspec.field(default_factory=dict)
     """Of the new tokens during a rotation."""
 
 
-class RelaySecrets(Secrets, frozen=True, kw_only=True):
+class RelaySecrets(VerifierSecrets, frozen=True, kw_only=True):
     token: _Token
-    public_key: bytes
 
 
 class WorkerToken(msgspec.Struct, frozen=True):
@@ -80,6 +90,10 @@ class CredentialLayout:
 
     def get_relay_directory(self, name: str) -> Path:
         return self.directory / "relays" / _validate_name(name)
+
+    def list_worker_paths(self) -> list[Path]:
+        """Hidden files, such as those that macOS adds to an archive, are no credentials."""
+        return sorted(self.directory.glob("workers/[!.]*.json"))
 
     def get_worker_path(self, name: str) -> Path:
         return self.directory / "workers" / f"{_validate_name(name)}.json"
@@ -125,8 +139,11 @@ def read_secrets(path: Path, expected_type: type[SecretsT]) -> SecretsT:
     content = _read_file(path)
     try:
         version = msgspec.json.decode(content, type=Secrets).format_version
-        if version != FORMAT_VERSION:
-            raise InputError(f"credential file {path} has format version {version}, expected {FORMAT_VERSION}")
+        if version not in (FORMAT_VERSION, OVERLAP_FORMAT_VERSION):
+            raise InputError(
+                f"credential file {path} has format version {version}, "
+                f"expected {FORMAT_VERSION} or {OVERLAP_FORMAT_VERSION}"
+            )
         return msgspec.json.decode(content, type=expected_type)
     except msgspec.DecodeError as error:
         raise InputError(f"credential file {path} is invalid: {error}") from error
@@ -145,7 +162,7 @@ def load_replica_credentials(config: SecurityConfig, name: str) -> ReplicaCreden
         token=secrets.peer_token,
         token_digests=[*secrets.token_digests.items(), *secrets.overlap_digests.items()],
         etcd_tls=layout.get_tls_files(directory),
-        verifier=TokenVerifier(secrets.public_key, config.revoked_names),
+        verifier=secrets.create_verifier(config.revoked_names),
         tls=layout.get_tls_files(directory) if config.tls else None,
     )
 
@@ -156,7 +173,7 @@ def load_relay_credentials(config: SecurityConfig, name: str) -> NodeCredentials
     secrets = read_secrets(directory / SECRETS_FILE_NAME, RelaySecrets)
     return NodeCredentials(
         token=secrets.token,
-        verifier=TokenVerifier(secrets.public_key, config.revoked_names),
+        verifier=secrets.create_verifier(config.revoked_names),
         tls=layout.get_tls_files(directory) if config.tls else None,
     )
 

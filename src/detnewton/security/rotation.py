@@ -1,22 +1,32 @@
-"""Replaces tokens and the certificate authority in three phases. Nodes of consecutive phases accept each other.
+"""Replaces tokens, the signing key and the certificate authority. Nodes of consecutive phases accept each other.
 
-Each phase first stores its result in `authority.json` and derives the other files from that, so it can be repeated.
+Each phase stores its result in `authority.json` and derives the other files from that, so it can be repeated.
 """
 
 import enum
 import secrets
 from collections.abc import Set
+from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
 from detnewton.security.authority import AuthoritySecrets, CredentialRotation, encode_secrets, write_credential_files
 from detnewton.security.certificates import create_ca
-from detnewton.security.credentials import CredentialLayout, compute_token_digest, read_secrets
-from detnewton.security.tokens import Role
+from detnewton.security.credentials import (
+    FORMAT_VERSION,
+    OVERLAP_FORMAT_VERSION,
+    CredentialLayout,
+    WorkerSecrets,
+    compute_token_digest,
+    read_secrets,
+)
+from detnewton.security.tokens import Role, sign_claims
 
 CERTIFICATES = "certificates"
-ROTATION_TARGETS = (*map(str, Role), CERTIFICATES)
+SIGNING_KEY = "signing-key"
+ROTATION_TARGETS = (*map(str, Role), SIGNING_KEY, CERTIFICATES)
 
 
 class RotationPhase(enum.StrEnum):
@@ -28,17 +38,23 @@ class RotationPhase(enum.StrEnum):
     """They accept only the new ones."""
 
 
-def rotate_authority(directory: str, phase: RotationPhase, targets: Set[str]) -> None:
-    """Enter `phase`. Only `PREPARE` uses `targets`. The replicas' and relays' credentials must then be issued again."""
+def rotate_authority(directory: str, phase: RotationPhase, targets: Set[str]) -> set[str]:
+    """Enter `phase`, and return the rotation's targets, which are `targets` only for `PREPARE`.
+
+    The replicas' and relays' credentials must then be issued again.
+    """
     layout = CredentialLayout(directory)
     authority = read_secrets(layout.authority_path, AuthoritySecrets)
     if phase is RotationPhase.PREPARE:
         authority = _prepare_rotation(authority, targets)
     else:
+        targets = _get_targets(authority.rotation) if authority.rotation else set()
         authority = _activate_rotation(authority) if phase is RotationPhase.ACTIVATE else _finish_rotation(authority)
     rotation = authority.rotation
     other_certificate = rotation.other_ca.certificate if rotation and rotation.other_ca else ""
-    files = {
+    # The workers' files come first, so that no interruption lets `finish` drop the key of one of them.
+    files = _sign_worker_files(layout, authority) if rotation and rotation.is_active and rotation.signing_key else {}
+    files |= {
         layout.authority_path: encode_secrets(authority),
         layout.ca_certificate_path: authority.ca.certificate + other_certificate,  # `read_expiry_time` takes the first.
     }
@@ -49,11 +65,36 @@ def rotate_authority(directory: str, phase: RotationPhase, targets: Set[str]) ->
             path = layout.get_token_path(role) if rotation.is_active else layout.get_next_token_path(role)
             files[path] = f"{rotation.tokens[role]}\n"
     write_credential_files(files, is_durable=True)
+    return set(targets)
+
+
+def _get_targets(rotation: CredentialRotation) -> set[str]:
+    keys = {SIGNING_KEY: rotation.signing_key, CERTIFICATES: rotation.other_ca}
+    return {*map(str, rotation.tokens), *(name for name, key in keys.items() if key)}
+
+
+def _sign_worker_files(layout: CredentialLayout, authority: AuthoritySecrets) -> dict[Path, str]:
+    """Return each worker's and pool's credential with the same claims, signed by `authority.signing_key`."""
+    verifier = authority.replica.create_verifier(revoked_names=set())
+    signing_key = Ed25519PrivateKey.from_private_bytes(authority.signing_key)
+
+    def sign_token(token: str, path: Path) -> str:
+        if (claims := verifier.verify_token(token)) is None:
+            raise InputError(f"credential file {path} has an invalid token: issue it again, or delete it")
+        return sign_claims(claims, signing_key)
+
+    files = {}
+    for path in layout.list_worker_paths():
+        stored = read_secrets(path, WorkerSecrets)
+        tokens = [replace(item, token=sign_token(item.token, path)) for item in stored.tokens]
+        pool = stored.pool and replace(stored.pool, token=sign_token(stored.pool.token, path))
+        files[path] = encode_secrets(replace(stored, tokens=tokens, pool=pool))
+    return files
 
 
 def _prepare_rotation(authority: AuthoritySecrets, targets: Set[str]) -> AuthoritySecrets:
     if rotation := authority.rotation:
-        current_targets = {*map(str, rotation.tokens), *([CERTIFICATES] if rotation.other_ca else [])}
+        current_targets = _get_targets(rotation)
         if rotation.is_active or current_targets != targets:
             next_phase = RotationPhase.FINISH if rotation.is_active else RotationPhase.ACTIVATE
             raise InputError(
@@ -62,11 +103,14 @@ def _prepare_rotation(authority: AuthoritySecrets, targets: Set[str]) -> Authori
         return authority
     tokens = {role: secrets.token_hex(32) for role in Role if role in targets}
     digests = {role: compute_token_digest(token) for role, token in tokens.items()}
-    return replace(
-        authority,
-        replica=replace(authority.replica, overlap_digests=digests),
-        rotation=CredentialRotation(tokens, create_ca() if CERTIFICATES in targets else None),
-    )
+    replica = replace(authority.replica, overlap_digests=digests)
+    rotation = CredentialRotation(tokens, create_ca() if CERTIFICATES in targets else None)
+    if SIGNING_KEY in targets:
+        signing_key = Ed25519PrivateKey.generate()
+        public_key = signing_key.public_key().public_bytes_raw()
+        replica = replace(replica, format_version=OVERLAP_FORMAT_VERSION, overlap_public_key=public_key)
+        rotation = replace(rotation, signing_key=signing_key.private_bytes_raw())
+    return replace(authority, format_version=replica.format_version, replica=replica, rotation=rotation)
 
 
 def _activate_rotation(authority: AuthoritySecrets) -> AuthoritySecrets:
@@ -78,6 +122,7 @@ def _activate_rotation(authority: AuthoritySecrets) -> AuthoritySecrets:
     return replace(
         authority,
         ca=rotation.other_ca or authority.ca,
+        signing_key=rotation.signing_key or authority.signing_key,
         replica=replace(replica, peer_token=rotation.tokens.get(Role.PEER, replica.peer_token)),
         rotation=replace(rotation, other_ca=authority.ca if rotation.other_ca else None, is_active=True),
     )
@@ -87,5 +132,12 @@ def _finish_rotation(authority: AuthoritySecrets) -> AuthoritySecrets:
     if authority.rotation and not authority.rotation.is_active:
         raise InputError("the nodes still present the old credentials: the next phase is `activate`")
     replica = authority.replica
-    replica = replace(replica, token_digests=replica.token_digests | replica.overlap_digests, overlap_digests={})
-    return replace(authority, replica=replica, rotation=None)
+    replica = replace(
+        replica,
+        format_version=FORMAT_VERSION,
+        token_digests=replica.token_digests | replica.overlap_digests,
+        overlap_digests={},
+        public_key=replica.overlap_public_key or replica.public_key,
+        overlap_public_key=None,
+    )
+    return replace(authority, format_version=FORMAT_VERSION, replica=replica, rotation=None)

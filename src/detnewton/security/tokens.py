@@ -6,7 +6,8 @@ a token but cannot issue one.
 
 import base64
 import enum
-from collections.abc import Set
+from collections.abc import Sequence, Set
+from contextlib import suppress
 from functools import lru_cache
 
 import msgspec
@@ -72,11 +73,16 @@ def sign_claims(claims: Claims, signing_key: Ed25519PrivateKey) -> str:
 
 
 class TokenVerifier:
-    def __init__(self, public_key: bytes, revoked_names: Set[str]) -> None:
-        self._verify_signature = lru_cache(_CACHED_SIGNATURE_COUNT)(
-            Ed25519PublicKey.from_public_bytes(public_key).verify
-        )
+    def __init__(self, public_keys: Sequence[bytes], revoked_names: Set[str]) -> None:
+        self._public_keys = [Ed25519PublicKey.from_public_bytes(key) for key in public_keys]
+        self._verify_signature = lru_cache(_CACHED_SIGNATURE_COUNT)(self._verify_with_any_key)
         self._revoked_names = revoked_names
+
+    def _verify_with_any_key(self, signature: bytes, payload: bytes) -> None:
+        for key in self._public_keys:
+            with suppress(InvalidSignature):
+                return key.verify(signature, payload)
+        raise InvalidSignature
 
     def verify_token(self, token: str) -> Claims | None:
         """Return the token's claims, or None if it is malformed, forged or revoked."""

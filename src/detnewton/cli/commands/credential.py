@@ -38,24 +38,31 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     rotate.add_argument(
         "--only",
         action="append",
-        choices=("reader", "operator", "peer", "certificates"),
-        help="with `prepare`: a token, or the CA and its certificates; repeatable (default: all)",
+        choices=("reader", "operator", "peer", "signing-key", "certificates"),
+        help="with `prepare`: a token, the key that signs the workers' and relays' tokens, or the CA and its "
+        "certificates; repeatable (default: all)",
     )
 
 
 def rotate_credentials(arguments: argparse.Namespace) -> None:
     from detnewton.security.authority import issue_credentials
-    from detnewton.security.rotation import ROTATION_TARGETS, RotationPhase, rotate_authority
+    from detnewton.security.credentials import CredentialLayout
+    from detnewton.security.rotation import ROTATION_TARGETS, SIGNING_KEY, RotationPhase, rotate_authority
 
     config, phase = load_config(arguments.config), RotationPhase(arguments.phase)
     if arguments.only and phase is not RotationPhase.PREPARE:
         raise InputError(f"--only belongs to `prepare`; `{phase}` continues with what that has selected")
-    rotate_authority(config.security.directory, phase, set(arguments.only or ROTATION_TARGETS))
+    targets = rotate_authority(config.security.directory, phase, set(arguments.only or ROTATION_TARGETS))
     issue_credentials(
         config.security.directory,
         replicas={coordinator.name: get_certificate_hosts(coordinator) for coordinator in config.coordinators},
         relays={relay.name: [relay.host] for relay in config.relays},
     )
+    if targets and (kept_targets := set(ROTATION_TARGETS) - targets):
+        print_progress(f"this rotation does not replace: {', '.join(sorted(kept_targets))}")
+    if phase is RotationPhase.ACTIVATE and SIGNING_KEY in targets:
+        count = len(CredentialLayout(config.security.directory).list_worker_paths())
+        print_progress(f"signed the {count} credentials in workers/ again; issue any other again before `finish`")
     print_progress(
         f"copy ca.crt and each node's files from {config.security.directory}, and restart one node at a time"
     )
