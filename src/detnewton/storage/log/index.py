@@ -44,8 +44,13 @@ class IndexState(Document, frozen=True, kw_only=True):
     digest: Digest | None = None
     expired_version: int = 0
     """The records up to this version may be deleted."""
+    skipped_version: int = 0
+    """Up to this version a record may be absent: a peer has expired it, and no reachable one had it.
+
+    Unlike `expired_version`, it deletes nothing, and the repair keeps looking for those records.
+    """
     complete_version: int = 0
-    """The replica holds the blobs of every version above `expired_version` up to this one."""
+    """The replica holds the blobs of every version above `expired_version` and `skipped_version` up to this one."""
     is_authoritative: bool = False
     """Set by a restore or a forced recovery: the replica advances a store that is behind it."""
     lost_digests: frozenset[Digest] = frozenset()
@@ -100,10 +105,11 @@ class VersionIndex:
         return collect_document_digests(head, self.read_root(head))
 
     def read_expired_version(self) -> int:
-        """Return the current value of a replica that may be running, or the loaded one if its state is corrupt."""
+        """Return the version up to which records may be absent. The replica may be running, or its state corrupt."""
+        state = self.state
         with suppress(CorruptFileError):
-            return self.read_state().expired_version
-        return self.state.expired_version
+            state = self.read_state()
+        return max(state.expired_version, state.skipped_version)
 
     def read_legacy_schedules(self) -> bytes | None:
         """Return the content of the file `schedules` of a release before 0.5.0, or None if it is absent or corrupt."""

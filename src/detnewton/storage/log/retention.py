@@ -1,6 +1,8 @@
 """Which round records a replica retains. All functions block."""
 
+import math
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 import msgspec
 
@@ -16,6 +18,8 @@ class RetainedVersion(msgspec.Struct, frozen=True):
     blob_digests: set[str]
     entry_digest: str
     vector_digests: tuple[str, ...] = ()
+    indexed_at: float = -math.inf
+    """When this replica wrote the entry's file, by its own clock. Infinite while the entry is in a pack."""
 
 
 class RetainedRange(msgspec.Struct, frozen=True):
@@ -33,11 +37,12 @@ def scan_versions(index: VersionIndex, versions: range) -> RetainedRange:
         except CorruptFileError:
             result.unreadable_versions.append(version)
         else:
-            entry = encoded.entry
+            entry, indexed_at = encoded.entry, math.inf
+            with suppress(OSError):
+                indexed_at = index.get_entry_path(version).stat().st_mtime
+            digests = entry.get_blob_digests()
             result.versions.append(
-                RetainedVersion(
-                    version, entry.committed_at, entry.get_blob_digests(), encoded.digest, entry.vector_digests
-                )
+                RetainedVersion(version, entry.committed_at, digests, encoded.digest, entry.vector_digests, indexed_at)
             )
     return result
 
@@ -62,11 +67,11 @@ def find_expired_version(
 ) -> int:
     """Return the highest of the ascending `versions` that may expire, or 0. The newest never expires.
 
-    Age expires only a prefix, so a leader whose clock was behind cannot expire the records that precede its own.
+    Age expires only a prefix. It also counts from `indexed_at`, because the leader's clock may have been behind.
     """
     expired_version = 0
     for retained in versions[:-1]:
-        if now - retained.committed_at < config.record_retention_hours * 3600:
+        if now - max(retained.committed_at, retained.indexed_at) < config.record_retention_hours * 3600:
             break
         expired_version = retained.version
     counted_digests: set[str] = set()

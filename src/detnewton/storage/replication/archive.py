@@ -38,14 +38,11 @@ class Archive:
         self.document_blobs: Mapping[str, bytes] = {}
         """The root and the documents that the follower holds, from which even a single replica repairs its files."""
 
-    def get_peer_expired_version(self, peer_count: int) -> int:
-        """Return the highest version whose records at least `peer_count` peers have reported as expired, or 0."""
-        versions = sorted((peer.state.expired_version for peer in self.peers if peer.state), reverse=True)
-        return versions[peer_count - 1] if len(versions) >= peer_count else 0
-
     def get_majority_expired_version(self) -> int:
         """No minority, whatever its clocks or settings, can raise the result."""
-        return self.get_peer_expired_version(compute_majority(len(self.peers) + 1))
+        versions = sorted((peer.state.expired_version for peer in self.peers if peer.state), reverse=True)
+        majority = compute_majority(len(self.peers) + 1)
+        return versions[majority - 1] if len(versions) >= majority else 0
 
     def get_common_cluster_version(self) -> int:
         """Return the highest `cluster_version` that every replica supports, or 0 while one is unreachable."""

@@ -65,6 +65,7 @@ class LocalArchive:
             catch_up_id=self.catch_up_id,
             evicted_names=self._evicted_names,
             complete_version=state.complete_version,
+            skipped_version=state.skipped_version,
         )
 
     async def record_evictions(self, eviction_ids: Mapping[str, int]) -> None:

@@ -21,6 +21,7 @@ class Repairer:
         self._archive = archive
         self._index = archive.index
         self._corrupt_versions: set[int] = set()
+        self._lock = asyncio.Lock()
 
     async def repair_recent_versions(self) -> None:
         """Fetch the blobs of the versions that were committed without this replica's acknowledgement."""
@@ -82,32 +83,50 @@ class Repairer:
         return corrupt_versions
 
     async def _fetch_missing_blobs(self, first_version: int) -> None:
-        """A version with a blob that no peer supplies expires if a peer has expired it."""
-        last_version, run_write = self._index.state.version, self._archive.local.run_write
-        incomplete_versions: list[int] = []
-        while (first_version := max(first_version, self._index.state.expired_version + 1)) <= last_version:
-            versions = range(first_version, min(first_version + _BATCH_LENGTH, last_version + 1))
-            retained = await asyncio.to_thread(scan_versions, self._index, versions)
-            self._corrupt_versions.update(retained.unreadable_versions)
-            lacking_versions = await self._complete_versions(retained.versions)
-            expired_version = max(self._index.state.expired_version, self._archive.get_peer_expired_version(1))
-            if expirable := [
-                version for version in lacking_versions if version <= min(expired_version, last_version - 1)
-            ]:
-                await run_write(partial(self._index.expire_records, max(expirable)))
-                continue
-            incomplete_versions += [*retained.unreadable_versions, *lacking_versions]
-            await run_write(partial(self._index.mark_complete, min(incomplete_versions, default=versions.stop) - 1))
-            first_version = versions.stop
-        if incomplete_versions:
-            raise HistoryUnavailableError(
-                f"no reachable replica has all the files of version {min(incomplete_versions)}"
-            )
+        """A version with a blob that no peer supplies is skipped if a peer has expired it, and expires if most have.
+
+        One peer's clock or settings may be wrong, so its word must neither delete records nor count as a second vote.
+        """
+        async with self._lock:
+            last_version, run_write = self._index.state.version, self._archive.local.run_write
+            skipped_version = min(self._index.state.skipped_version, first_version - 1)
+            incomplete_versions: list[int] = []
+            while (first_version := max(first_version, self._index.state.expired_version + 1)) <= last_version:
+                versions = range(first_version, min(first_version + _BATCH_LENGTH, last_version + 1))
+                retained = await asyncio.to_thread(scan_versions, self._index, versions)
+                self._corrupt_versions.update(retained.unreadable_versions)
+                lacking_versions = await self._complete_versions(retained.versions)
+                expired_version = min(self._archive.get_majority_expired_version(), last_version - 1)
+                if expirable := [version for version in lacking_versions if version <= expired_version]:
+                    await run_write(partial(self._index.expire_records, max(expirable)))
+                    continue
+                skippable_version = min(self._get_skippable_version(), last_version - 1)
+                skipped_version = max([skipped_version, *(v for v in lacking_versions if v <= skippable_version)])
+                if skipped_version > self._index.state.skipped_version:
+                    await run_write(partial(self._index.update_state, skipped_version=skipped_version))
+                incomplete_versions += retained.unreadable_versions
+                incomplete_versions += [version for version in lacking_versions if version > skippable_version]
+                complete_version = min(incomplete_versions, default=versions.stop) - 1
+                await run_write(partial(self._index.mark_complete, complete_version))
+                first_version = versions.stop
+            if incomplete_versions:
+                raise HistoryUnavailableError(
+                    f"no reachable replica has all the files of version {min(incomplete_versions)}"
+                )
+            await run_write(partial(self._index.update_state, skipped_version=skipped_version))
+
+    def _get_skippable_version(self) -> int:
+        states = [self._archive.local.get_state(), *(peer.state for peer in self._archive.peers if peer.state)]
+        return max(max(state.expired_version, state.skipped_version) for state in states)
 
     async def _complete_versions(self, versions: list[RetainedVersion]) -> list[int]:
-        """Return those of `versions` that still lack a blob."""
+        """Return those of `versions` that still lack a blob. Those that every reachable peer has expired stay so."""
         archive, select_absent = self._archive, self._index.blobs.select_absent
-        digests = await asyncio.to_thread(select_absent, collect_digests(versions) - self._index.state.lost_digests)
+        expired_version = min((peer.state.expired_version for peer in archive.peers if peer.state), default=0)
+        absent_digests = await asyncio.to_thread(
+            select_absent, collect_digests(versions) - self._index.state.lost_digests
+        )
+        digests = absent_digests & collect_digests(item for item in versions if item.version > expired_version)
         for peer in archive.peers:
             if len(digests) > _BULK_BLOB_COUNT and peer.state and archive.local.disk_problem is None:
                 with suppress(HistoryUnavailableError):
@@ -115,5 +134,5 @@ class Repairer:
                 digests = await asyncio.to_thread(select_absent, digests)
         for digest in digests:
             await archive.repair_blob(digest)
-        digests = await asyncio.to_thread(select_absent, digests)
+        digests = await asyncio.to_thread(select_absent, absent_digests)
         return [retained.version for retained in versions if retained.blob_digests & digests]

@@ -36,6 +36,7 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     evicted_names: frozenset[str] = frozenset()
     """The replicas whose acknowledgements do not count together with this one."""
     complete_version: int = 0
+    skipped_version: int = 0
 
     def holds_commit(self, head: Head) -> bool:
         """Whether the replica has the documents of `head`, its entries and their retained blobs."""
