@@ -10,7 +10,6 @@ import pytest
 from detnewton.storage.errors import CommitDelayedError, HistoryUnavailableError
 from detnewton.storage.log.collector import GarbageCollector
 from detnewton.storage.replication.local import LocalArchive
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 
 RECORD_BYTES = 60_000
@@ -63,10 +62,7 @@ async def test_follower_with_room_deletes_the_blobs_of_a_retried_commit(start_re
         earlier_digests.update(await wait_until_async(find_sole_upload))
 
 
-@pytest.mark.parametrize(
-    "record_capacity",
-    [2.5, pytest.param(1.5, marks=expect_known_issue("the previous attempt's blobs count against the free space"))],
-)
+@pytest.mark.parametrize("record_capacity", [2.5, 1.5, 1.2])
 async def test_retry_is_saved_once_both_live_disks_have_room_for_its_record(
     start_replicas, monkeypatch, record_capacity
 ):
@@ -106,4 +102,4 @@ async def test_retry_is_saved_once_both_live_disks_have_room_for_its_record(
     for seed in range(1, 7):
         if await attempt_commit(seed):
             break
-    check_expectation(await leader.log.get_next_version() == 3, "6 retries were refused")
+    assert await leader.log.get_next_version() == 3, "6 retries were refused"

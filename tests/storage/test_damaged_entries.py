@@ -15,6 +15,7 @@ from detnewton.storage.log import offline
 from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.index import VersionIndex
 from testing.commands import run_audit, run_command
+from testing.http import send_request
 from testing.retrains import publish_snapshot
 from testing.shards import write_shards
 from testing.snapshot_files import write_snapshots
@@ -161,3 +162,30 @@ def test_request_with_a_changed_window_does_not_undo_a_revert_after_a_lost_entry
     restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
     with pytest.raises(DetnewtonError, match="--allow-older"):
         restored.client.submit_retrain("hour-2", window=3)
+
+
+@pytest.mark.parametrize("later_step", ["none", "retrain", "candidate"])
+def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, tmp_path, later_step):
+    data_directory = write_snapshots(tmp_path / "data", 2)
+    original = start_cluster(data_directory, replica_count=1)
+    client, index = original.client, VersionIndex(original.state_directory / "replicas/replica-0")
+    client.wait_for_retrain(client.submit_retrain("hour-0", model="deleted"))
+    model = publish_snapshot(original, "hour-0")
+    client.delete_model("deleted")
+    if later_step == "retrain":
+        model = publish_snapshot(original, "hour-1")
+    elif later_step == "candidate":
+        client.wait_for_retrain(client.submit_retrain("hour-1", model="deleted", publish=False))
+    original.stop()
+    versions = range(1, index.read_state().version + 1)
+    [deletion_version] = [version for version in versions if index.read_entry(version).entry.is_removal]
+    flip_byte(index.get_entry_path(deletion_version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", versions.stop]
+    assert run_command("restore", tmp_path / "backup", *target).returncode == 0
+
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    assert restored.client.get_model().coefficients == model.coefficients
+    assert send_request(f"{restored.urls[0]}/v1/models/published?model=deleted", restored.reader_token)[0] == 404
+    restored.stop()
+    run_audit(restored.state_directory)

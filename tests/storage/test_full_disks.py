@@ -6,8 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from detnewton.storage.errors import CommitDelayedError, HistoryUnavailableError
+from detnewton.storage.errors import CommitDelayedError
 from testing.waiting import wait_until_async
+from tests.storage.replicas import FENCE
+from tests.storage.test_coefficient_files import EXPIRING, append_id_model
+
+MIN_FREE_BYTES = 2**26
 
 
 @pytest.fixture
@@ -57,15 +61,32 @@ async def test_one_refusal_beside_a_stopped_replica_delays_the_commit(start_repl
         await leader.append_commit(record_bytes=60_000)
 
 
-async def test_disk_without_room_for_a_usual_record_delays_the_commit(start_replicas, free_bytes):
-    (replica,) = await start_replicas(1, min_free_bytes=0)
-    await replica.append_commit(record_bytes=60_000)
-    free_bytes[replica.name] = 50_000
-    with pytest.raises(HistoryUnavailableError, match="the disk is full"):
-        await replica.append_commit(record_bytes=90_000, seed=1)
-    assert "the disk is full" in replica.history.problem
-    free_bytes[replica.name] = 70_000
-    await wait_until_async(lambda: replica.history.problem is None)
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("spare_bytes", [0, 50_000])
+async def test_disks_without_room_for_a_usual_file_stay_ready_and_can_be_pruned(
+    start_replicas, free_bytes, replica_count, spare_bytes
+):
+    leader, *_ = replicas = await start_replicas(replica_count, min_free_bytes=MIN_FREE_BYTES, **EXPIRING)
+    commits = [await append_id_model(leader, bytes([number]) * 60_000) for number in range(2)]
+    for replica in replicas:
+        await replica.wait_until_complete(2)
+    free_bytes.update(dict.fromkeys((replica.name for replica in replicas), MIN_FREE_BYTES + spare_bytes))
+    with pytest.raises(CommitDelayedError, match="the disk is full"):
+        await append_id_model(leader, bytes([2]) * 60_000)
+    await leader.log.save_documents({"retrain": b"cancelled"}, FENCE)
+    assert await leader.log.coefficients.prune_files(2, FENCE) == (1, 60_000)
+    assert [replica.history.problem for replica in replicas] == [None] * replica_count
+    digest = commits[0].coefficient_digest
+    await wait_until_async(lambda: not any(replica.index.blobs.has_blob(digest) for replica in replicas))
+
+
+async def test_small_records_leave_room_for_the_commits_after_them(start_replicas, free_bytes):
+    (replica,) = await start_replicas(1, min_free_bytes=MIN_FREE_BYTES)
+    free_bytes[replica.name] = MIN_FREE_BYTES + 10_000
+    with pytest.raises(CommitDelayedError):
+        await replica.append_commit()
+    free_bytes[replica.name] = MIN_FREE_BYTES + 2**21
+    await replica.append_commit()
 
 
 async def test_replica_without_room_for_a_committed_record_is_unready(start_replicas, free_bytes):

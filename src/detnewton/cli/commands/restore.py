@@ -1,6 +1,7 @@
 """`detnewton restore`"""
 
 import argparse
+from collections.abc import Mapping
 from pathlib import Path
 
 from detnewton.cli.commands.backup import add_skip_damaged_option
@@ -25,6 +26,12 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(run=restore_replica)
 
 
+def _list_published_models(documents: Mapping[str, bytes]) -> set[str]:
+    from detnewton.control.documents import StateDecoder
+
+    return {name for name, model in StateDecoder().decode_state(documents).models.items() if model.publication}
+
+
 def restore_replica(arguments: argparse.Namespace) -> None:
     from detnewton.storage.backup.operations import restore_backup
 
@@ -33,6 +40,7 @@ def restore_replica(arguments: argparse.Namespace) -> None:
         arguments.data_directory,
         arguments.minimum_version,
         skips_damaged=arguments.skip_damaged,
+        list_published_models=_list_published_models,
     )
     text = f"restored versions up to {report.version} in {arguments.data_directory}"
     print_result(report, "\n".join([text, *report.omissions]), as_json=arguments.json)

@@ -1,8 +1,8 @@
 """Backup and restore. A backup has the layout of a replica's data directory, so the audit reads it too."""
 
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,7 +14,14 @@ from detnewton.model import Model
 from detnewton.storage.backup.history_copy import OPTION_HINT, HistoryCopy, append_in_batches, start_new_cluster
 from detnewton.storage.backup.staleness import check_sources_current
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
-from detnewton.storage.log.entry import EncodedEntry, Entry, build_placeholder_entry, build_republish_entry
+from detnewton.storage.log.documents import find_heads, get_blob_content
+from detnewton.storage.log.entry import (
+    EncodedEntry,
+    Entry,
+    build_placeholder_entry,
+    build_removal_entry,
+    build_republish_entry,
+)
 from detnewton.storage.log.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.storage.log.offline import open_indexes
 
@@ -52,11 +59,18 @@ def create_backup(
                 raise HistoryUnavailableError(f"{error}; {_STALE_SOURCE_HINT}") from error
             omissions = [str(error)]
         omissions += HistoryCopy(sources, target, skips_damaged, skips_entries=skips_damaged).run()
+        if _has_guessed_head(sources):
+            omissions.append("history/state is corrupt: the last change of the control state may be a failed write's")
         return _build_report(target, omissions)
 
 
 def restore_backup(
-    backup_directory: Path, data_directory: Path, minimum_version: int, *, skips_damaged: bool = False
+    backup_directory: Path,
+    data_directory: Path,
+    minimum_version: int,
+    *,
+    skips_damaged: bool = False,
+    list_published_models: Callable[[Mapping[str, bytes]], Set[str]] | None = None,
 ) -> BackupReport:
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
@@ -65,6 +79,7 @@ def restore_backup(
     because readers may have seen that number in the history of an earlier restore.
     The head, with its new `cluster_id`, is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
+    `list_published_models` decodes the control state's documents. A lost version may have deleted any other model.
     """
     sources = _open_sources(backup_directory, skips_damaged)
     newest_version = max(source.state.version for source in sources)
@@ -76,6 +91,8 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
+        if copy.may_lack_publication and list_published_models and (documents := _read_documents(target)):
+            _remove_deleted_models(target, list_published_models(documents))
         if minimum_version and not target.state.version:
             target.append_entries([_build_initial_placeholder()])
         if target.state.version:
@@ -93,6 +110,15 @@ def _open_sources(directory: Path, skips_damaged: bool) -> list[VersionIndex]:
     if not any(source.state.version or source.state.head.sequence_number for source in sources):
         raise InputError(f"{directory} holds no saved version")
     return sources
+
+
+def _has_guessed_head(sources: Sequence[VersionIndex]) -> bool:
+    """Return whether the newest head is from a corrupt state's rebuild, and one of several with its sequence number."""
+    newest = max(sources, key=lambda source: (source.state.version, source.state.head.sequence_number))
+    with suppress(CorruptFileError):
+        newest.read_state()
+        return False
+    return sum(head.sequence_number == newest.state.head.sequence_number for head in find_heads(newest.blobs)) > 1
 
 
 def _is_empty_directory(path: Path) -> bool:
@@ -113,6 +139,19 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
         yield target
         target.path.rename(data_directory / HISTORY_DIRECTORY_NAME)
     sync_path(data_directory)
+
+
+def _read_documents(index: VersionIndex) -> dict[str, bytes]:
+    digests = index.read_root(index.state.head).documents
+    return {name: get_blob_content(index.blobs.read_blob(digest)) for name, digest in digests.items()}
+
+
+def _remove_deleted_models(target: VersionIndex, published_names: Set[str]) -> None:
+    parent = target.read_resolved_entry(target.state.version)
+    for name, state in sorted(parent.entry.models.items()):
+        if state.published_version and name not in published_names:
+            parent = build_removal_entry(name, parent, parent.entry.committed_at)
+            target.append_entries([parent])
 
 
 def _build_initial_placeholder() -> EncodedEntry:

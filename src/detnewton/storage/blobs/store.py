@@ -6,7 +6,8 @@ import os
 import re
 import shutil
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -61,9 +62,6 @@ class BlobDirectory:
         except FileNotFoundError:
             return 0
 
-    def get_largest_size(self) -> int:
-        return max(map(self.get_size, self.list_digests()), default=0)
-
     def check_free_space(self, required_bytes: int) -> None:
         free_bytes = shutil.disk_usage(self.path).free
         if free_bytes < required_bytes:
@@ -97,14 +95,31 @@ class BlobDirectory:
         except OSError as error:
             raise convert_read_error(path, error) from error
 
-    def write_blobs(self, chunks_by_digest: Mapping[str, Iterable[Buffer]]) -> None:
-        """Store blobs durably, without hashing them. An existing copy is replaced: it may be corrupt.
+    def retain_intact_blobs(self, digests: Iterable[str]) -> set[str]:
+        """Return those of `digests` that are present and intact. A collection treats them as just written."""
+        with self._lock:
+            present_digests = set(filter(self.has_blob, digests))
+            self._recently_written |= present_digests
+        intact_digests = set()
+        for digest in present_digests:
+            with suppress(CorruptFileError):
+                self.verify_blob(digest)
+                intact_digests.add(digest)
+        return intact_digests
+
+    def write_blobs(
+        self, chunks_by_digest: Mapping[str, Iterable[Buffer]], retained_digests: Set[str] = frozenset()
+    ) -> None:
+        """Store blobs durably, without hashing them. An existing copy is replaced, except of `retained_digests`.
 
         The chunks are consumed in order. The fsyncs run concurrently, so that a further small blob adds no latency.
         """
         with ExitStack() as files, ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
             installations = []
             for digest, chunks in chunks_by_digest.items():
+                if digest in retained_digests:
+                    deque(chunks, maxlen=0)
+                    continue
                 path = files.enter_context(write_temporary_file(self._temporary_directory, chunks, is_synced=False))
                 installations.append(executor.submit(self._install_file, path, digest))
             for installation in installations:

@@ -49,13 +49,15 @@ class Appender:
         copies, before it is acknowledged.
         """
         version, subject = encoded.entry.version, f"version {encoded.entry.version}"
+        is_round = encoded.entry.record_digest is not None
         async with self._lock:
             await self.finish_indexing()
             while (head := self._follower.head).digest == encoded.entry.parent_digest:
                 successor = head.build_successor(version, encoded.digest)
-                new_head = await self._replicate_commit(successor, {**blobs, encoded.digest: encoded.data}, writes)
+                version_blobs = {**blobs, encoded.digest: encoded.data}
+                new_head = await self._replicate_commit(successor, version_blobs, writes, is_round)
                 if await self._move_head(fence, head, new_head, subject):
-                    if encoded.entry.record_digest is None:
+                    if not is_round:
                         await self.finish_indexing()
                     return
         if self._follower.head.version < version or (await self._archive.read_entry(version)).digest != encoded.digest:
@@ -76,7 +78,9 @@ class Appender:
                 await self.confirm_fence(fence)
             await self.finish_indexing()
 
-    async def _replicate_commit(self, head: Head, version_blobs: Mapping[str, bytes], writes: Writes) -> Head:
+    async def _replicate_commit(
+        self, head: Head, version_blobs: Mapping[str, bytes], writes: Writes, is_round: bool = False
+    ) -> Head:
         """Store the blobs of `head`, the successor of the follower's, on a majority. Return it with its root.
 
         The head is taken before the blobs are sent, so that a later collection fails the transaction.
@@ -85,7 +89,7 @@ class Appender:
         head = replace(head, cluster_version=max(head.cluster_version, self._archive.get_common_cluster_version()))
         head, blobs = build_document_blobs(head, self._follower.root, changes)
         local, peers = self._archive.local, self._archive.peers
-        await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not version_blobs)
+        await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not is_round)
         return head
 
     async def _move_head(self, fence: Condition, head: Head, new_head: Head, subject: str) -> bool | None:

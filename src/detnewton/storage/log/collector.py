@@ -54,6 +54,7 @@ class GarbageCollector:
         self._coefficient_digests: set[str] = set()
         self._orphans: dict[str, _OrphanObservation] = {}
         self._lock = asyncio.Lock()
+        self._local.reclaim_space = self._collect_orphans
 
     async def collect_garbage(self) -> None:
         async with self._lock:
@@ -75,7 +76,13 @@ class GarbageCollector:
                     await self._run_pass()
             self._local.forget_superseded_digests(digests)
 
-    async def _run_pass(self) -> None:
+    async def _collect_orphans(self) -> None:
+        """Delete every unreferenced blob that is not of the last upload, without waiting for a timeout."""
+        async with self._lock:
+            await asyncio.to_thread(self._index.blobs.begin_collection)  # The pass would omit the recent blobs.
+            await self._run_pass(is_disk_full=True)
+
+    async def _run_pass(self, is_disk_full: bool = False) -> None:
         blobs = self._index.blobs
         candidates = await asyncio.to_thread(blobs.begin_collection)
         await self._follower.confirm_head()
@@ -85,6 +92,8 @@ class GarbageCollector:
         if excess_vectors:  # No version requires them, so the long commits of an id model need not fail.
             await self._local.run_write(partial(blobs.collect_blobs, excess_vectors))
         garbage = self._select_garbage(unreferenced)
+        if is_disk_full:
+            garbage = unreferenced - self._local.last_upload_digests
         if garbage and await self._fail_commits_in_flight():
             await self._local.run_write(partial(blobs.collect_blobs, (await self._select_unreferenced(garbage))[0]))
         remaining_digests = await asyncio.to_thread(blobs.list_digests)

@@ -3,7 +3,7 @@
 import logging
 import shutil
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,6 +31,10 @@ logger = logging.getLogger(__name__)
 
 HISTORY_DIRECTORY_NAME = "history"
 _STATE_FORMAT_VERSION = 2
+
+
+class _UnrepairedFileError(HistoryUnavailableError):
+    """A file in `outcomes` is corrupt, and so is an entry from which it would be rebuilt."""
 
 
 class IndexState(Document, frozen=True, kw_only=True):
@@ -83,6 +87,7 @@ class VersionIndex:
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
+        self._is_writable = False
         self._lock = threading.RLock()
 
     def has_store(self) -> bool:
@@ -164,11 +169,44 @@ class VersionIndex:
 
     def read_final_version(self, retrain_id: str) -> int:
         """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
-        return _read_version_file(self.get_outcome_path(retrain_id))
+        return self._read_version_file(
+            self.get_outcome_path(retrain_id),
+            lambda entry: entry.outcome is not None and entry.retrain_id == retrain_id,
+            max,
+        )
 
     def read_republished_version(self, source_version: int) -> int:
         """Return the first version that republishes `source_version`, or 0 if none is recorded."""
-        return _read_version_file(self.get_republication_path(source_version))
+        path = self.get_republication_path(source_version)
+        return self._read_version_file(path, lambda entry: entry.source_version == source_version, min)
+
+    def _read_version_file(
+        self, path: Path, is_match: Callable[[Entry], bool], select_version: Callable[[list[int]], int]
+    ) -> int:
+        """A writable index rebuilds a corrupt file from the entries, or raises `HistoryUnavailableError`."""
+        try:
+            return int(read_checksummed_file(path))
+        except CorruptFileError as error:
+            if isinstance(error.__cause__, FileNotFoundError):
+                return 0
+            if not self._is_writable:
+                raise CorruptFileError(f"{path} is missing or altered") from error
+            logger.warning("repairing from the entries: %s", error)
+
+        def find_matches(versions: range) -> list[int]:
+            try:
+                return [version for version in versions if is_match(self.read_entry(version).entry)]
+            except CorruptFileError as error:
+                raise _UnrepairedFileError(f"{path} is corrupt, and cannot be rebuilt: {error}") from error
+
+        last_version = self.state.version
+        matches = find_matches(range(1, last_version + 1))
+        with self._lock:
+            matches += find_matches(range(last_version + 1, self.state.version + 1))
+            version = select_version(matches or [0])
+            with suppress(OSError):
+                write_checksummed_file(path, str(version).encode(), self._temporary_directory)
+        return version
 
     def get_republication_path(self, source_version: int) -> Path:
         return self._outcomes_path / f"republished-{source_version}"
@@ -184,11 +222,15 @@ class VersionIndex:
         return self._recover_head(self._find_trailing_entries(state))
 
     def _recover_head(self, state: IndexState) -> IndexState:
-        """Give `state` a head at its last entry. The oldest root that names a committed entry is committed too."""
+        """Give `state` the oldest root that names its last entry, unless another root has the same sequence number.
+
+        One of those two is of a failed commit, and only the store or a peer can tell which.
+        """
         if state.head.version == state.version:
             return state
         if heads := [head for head in find_heads(self.blobs) if head.digest == state.digest]:
-            return msgspec.structs.replace(state, head=heads[0])
+            is_ambiguous = len(heads) > 1 and heads[0].sequence_number == heads[1].sequence_number
+            return state if is_ambiguous else msgspec.structs.replace(state, head=heads[0])
         with suppress(CorruptFileError):
             if self.read_entry(state.version).entry.format_version < FIRST_FORMAT_WITH_ROOT:
                 return msgspec.structs.replace(state, head=build_legacy_head(state.version, state.digest))
@@ -200,7 +242,7 @@ class VersionIndex:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
-        self.state = state
+        self.state, self._is_writable = state, True
         try:
             sync_path(self.versions_path)
             self._write_state(self.state)
@@ -294,10 +336,12 @@ class VersionIndex:
         with self._lock:
             for entry in entries:
                 source = entry.source_version
-                if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
-                    versions[self.get_outcome_path(entry.retrain_id)] = entry.version
-                if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
-                    versions.setdefault(self.get_republication_path(source), entry.version)
+                with suppress(_UnrepairedFileError):  # A corrupt file that cannot be rebuilt yet stays so.
+                    if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
+                        versions[self.get_outcome_path(entry.retrain_id)] = entry.version
+                with suppress(_UnrepairedFileError):
+                    if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
+                        versions.setdefault(self.get_republication_path(source), entry.version)
             if versions:
                 texts = {path.name: str(version).encode() for path, version in versions.items()}
                 contents = {name: (compute_digest(text), text) for name, text in texts.items()}
@@ -357,10 +401,3 @@ class VersionIndex:
 
 def _format_version(version: int) -> str:
     return f"{version:012d}"
-
-
-def _read_version_file(path: Path) -> int:
-    try:
-        return int(read_checksummed_file(path))
-    except CorruptFileError:
-        return 0

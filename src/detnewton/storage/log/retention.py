@@ -20,6 +20,7 @@ class RetainedVersion(msgspec.Struct, frozen=True):
     vector_digests: tuple[str, ...] = ()
     indexed_at: float = -math.inf
     """When this replica wrote the entry's file, by its own clock. Infinite while the entry is in a pack."""
+    pruned_digests: tuple[str, ...] = ()
 
 
 class RetainedRange(msgspec.Struct, frozen=True):
@@ -40,15 +41,38 @@ def scan_versions(index: VersionIndex, versions: range) -> RetainedRange:
             entry, indexed_at = encoded.entry, math.inf
             with suppress(OSError):
                 indexed_at = index.get_entry_path(version).stat().st_mtime
-            digests = entry.get_blob_digests()
             result.versions.append(
-                RetainedVersion(version, entry.committed_at, digests, encoded.digest, entry.vector_digests, indexed_at)
+                RetainedVersion(
+                    version,
+                    entry.committed_at,
+                    entry.get_blob_digests(),
+                    encoded.digest,
+                    entry.vector_digests,
+                    indexed_at,
+                    entry.pruned_digests,
+                )
             )
     return result
 
 
 def collect_digests(versions: Iterable[RetainedVersion]) -> set[str]:
     return {digest for retained in versions for digest in retained.blob_digests}
+
+
+def select_obsolete_digests(index: VersionIndex, held_versions: range, expired_version: int) -> set[str]:
+    """Return the blobs that an outdated disk, which retains `held_versions`, may have and no version requires.
+
+    Those are its vectors, its records up to `expired_version`, and the coefficient files that were pruned since.
+    """
+    state = index.state
+    held = scan_versions(index, held_versions).versions
+    later = scan_versions(index, range(held_versions.stop, state.version + 1)).versions
+    digests = collect_digests(item for item in held if item.version <= expired_version)
+    digests = digests.union(*(item.vector_digests for item in held), *(item.pruned_digests for item in later))
+    retained = scan_versions(index, range(min(expired_version + 1, state.version), state.version + 1))
+    if retained.unreadable_versions:
+        return set()
+    return digests - collect_digests(retained.versions) - state.coefficient_versions.keys()
 
 
 def select_retained_vectors(versions: Sequence[RetainedVersion], blobs: BlobDirectory, max_bytes: int) -> set[str]:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import uuid
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -23,6 +23,8 @@ T = TypeVar("T")
 
 _STORE_RESERVE_BYTES = 8 * 2**20
 """The part of `min_free_bytes` that documents may not use."""
+_MARGIN_DIVISOR = 256
+"""A round leaves this fraction of `min_free_bytes` more, so that the commits after it leave the replica ready."""
 
 
 class LocalArchive:
@@ -43,15 +45,17 @@ class LocalArchive:
         self._uploaded_digests: set[str] = set()
         """Of the uploads that began while the head had `_upload_sequence_number`."""
         self._upload_sequence_number = 0
-        self._last_upload_digests: set[str] = set()
+        self.last_upload_digests: set[str] = set()
+        self.reclaim_space: Callable[[], Awaitable[None]] | None = None
+        """Awaited before an upload is refused for its size."""
 
     def get_superseded_digests(self) -> set[str]:
         """Return the blobs of the uploads for the next commit, except those of the last upload."""
         is_current = self._upload_sequence_number == self.index.state.head.sequence_number
-        return self._uploaded_digests - self._last_upload_digests if is_current else set()
+        return self._uploaded_digests - self.last_upload_digests if is_current else set()
 
     def forget_superseded_digests(self, digests: set[str]) -> None:
-        self._uploaded_digests -= digests - self._last_upload_digests
+        self._uploaded_digests -= digests - self.last_upload_digests
 
     def get_state(self) -> ReplicaState:
         state = self.index.state
@@ -121,37 +125,49 @@ class LocalArchive:
     ) -> ReplicaState:
         """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread.
 
-        An upload may never be committed, so one that is refused only for its unusual size sets no `disk_problem`.
-        `uses_reserve` is for documents, so that an operator can still cancel a retrain on a nearly full disk.
+        An upload may never be committed, so one that is refused above `min_free_bytes` sets no `disk_problem`.
+        `uses_reserve` is for commits without a round, so that an operator can cancel or prune on a nearly full disk.
         """
         blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
+        margin_bytes = min_free_bytes // _MARGIN_DIVISOR
         if uses_reserve:
-            min_free_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES)
-        required_bytes = byte_count
+            min_free_bytes, margin_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES), 0
         if is_upload:
             if self._upload_sequence_number != (sequence_number := self.index.state.head.sequence_number):
                 self._upload_sequence_number, self._uploaded_digests = sequence_number, set()
-            self._last_upload_digests = set(chunks_by_digest)
-            self._uploaded_digests |= self._last_upload_digests
+            self.last_upload_digests = set(chunks_by_digest)
+            self._uploaded_digests |= self.last_upload_digests
 
-        def write_blobs() -> None:
-            nonlocal required_bytes
-            try:
-                blobs.check_free_space(byte_count + min_free_bytes)
-            except OSError as error:
-                if not is_upload:
-                    raise
-                required_bytes = min(byte_count, blobs.get_largest_size())
-                blobs.check_free_space(required_bytes + min_free_bytes)
-                raise UploadTooLargeError(f"no room for {byte_count} bytes in {blobs.path}: {error.strerror}") from None
+        def write_fetched_blobs() -> None:
+            blobs.check_free_space(byte_count + min_free_bytes)
             blobs.write_blobs(chunks_by_digest)
 
+        def write_upload() -> None:
+            retained_digests: set[str] = set()
+            try:
+                blobs.check_free_space(byte_count + min_free_bytes + margin_bytes)
+            except OSError:
+                blobs.check_free_space(min_free_bytes)
+                retained_digests = blobs.retain_intact_blobs(chunks_by_digest)
+                added_bytes = byte_count - sum(map(blobs.get_size, retained_digests))
+                try:
+                    blobs.check_free_space(added_bytes + min_free_bytes + margin_bytes)
+                except OSError as error:
+                    message = f"no room for {byte_count} bytes in {blobs.path}: {error.strerror}"
+                    raise UploadTooLargeError(message) from None
+            blobs.write_blobs(chunks_by_digest, retained_digests)
+
         try:
-            await self.run_write(write_blobs)
+            await self.run_write(write_upload if is_upload else write_fetched_blobs)
         except UploadTooLargeError:
-            raise
+            if self.reclaim_space is None:
+                raise
+            with suppress(HistoryUnavailableError):
+                await self.reclaim_space()
+            await self.run_write(write_upload)
         except HistoryUnavailableError:
-            self._refused_bytes = required_bytes
+            if not is_upload:
+                self._refused_bytes = byte_count
             raise
         return self.get_state()
 
@@ -180,5 +196,5 @@ class LocalArchive:
                 await asyncio.to_thread(
                     self.index.blobs.check_writable, self._refused_bytes + self._config.min_free_bytes
                 )
-                self.disk_problem = None
+                self.disk_problem, self._refused_bytes = None, 0
                 logger.info("%s is writable again", self.index.path)

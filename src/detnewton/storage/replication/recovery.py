@@ -10,6 +10,7 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.log.retention import select_obsolete_digests
 from detnewton.storage.replication.archive import Archive
 from detnewton.storage.replication.peer import PeerArchive
 from detnewton.storage.replication.wire import BlobInventory, ReplicaState
@@ -46,6 +47,7 @@ async def copy_from_peers(
 
     A blob that a majority lists is as safe as after its commit, so the repairer fetches it later. If one of those
     replicas then loses it, that replica's own catch-up copies it. Blobs are treated alike, committed or not.
+    Only those that an outdated disk still has of expired versions and pruned files are omitted.
     Unless `is_forced`, raises `HistoryUnavailableError` if the peers that were copied may lack a saved version.
     `report_start` is called once enough peers have answered. `eviction_ids` are the evictions proven to be in force.
     """
@@ -71,6 +73,8 @@ async def copy_from_peers(
     async def copy_required_blobs(peer: PeerArchive, digests: set[str]) -> None:
         """Replicas that catch up together share the work: each takes its own order, and omits what the others add."""
         remaining = list(await asyncio.to_thread(archive.index.blobs.select_absent, digests - deferred_digests))
+        if remaining:
+            remaining = list(set(remaining) - await _find_obsolete_digests(archive, peer))
         random.shuffle(remaining)
         batch_length = max(_MIN_BATCH_LENGTH, len(remaining) // _MAX_BATCH_COUNT + 1)
         while remaining:
@@ -84,7 +88,8 @@ async def copy_from_peers(
 
     # A disk of another cluster counts as an empty one.
     caught_up_flags = dict.fromkeys(inventories.keys() - sources.keys(), False)
-    for peer, inventory in sources.items():
+    # Newest first, because its entries show which blobs of an outdated disk are obsolete.
+    for peer, inventory in sorted(sources.items(), key=lambda item: -item[1].head.sequence_number):
         try:
             await copy_required_blobs(peer, inventory.digests)
             # After the blobs: an entry that left the peer's blob directory in the meantime is now in its index.
@@ -100,6 +105,16 @@ async def copy_from_peers(
     lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
     await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
     archive.local.catch_up_id = archive.local.process_id
+
+
+async def _find_obsolete_digests(archive: Archive, peer: PeerArchive) -> set[str]:
+    """Only an outdated disk has them, so they are on a minority. Copying them could fill this one."""
+    state, own_state = await peer.fetch_state(), archive.index.state
+    if state.version >= own_state.version:
+        return set()
+    expired_version = max(own_state.expired_version, archive.get_majority_expired_version())
+    held_versions = range(state.expired_version + 1, state.version + 1)
+    return await asyncio.to_thread(select_obsolete_digests, archive.index, held_versions, expired_version)
 
 
 def _choose_cluster_id(archive: Archive, inventories: dict[PeerArchive, BlobInventory]) -> str | None:
