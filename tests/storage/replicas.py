@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack, suppress
 import aiohttp
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.history import HistoryConfig
@@ -21,6 +22,7 @@ from testing.waiting import wait_until_async
 
 FENCE = ValueEquals("leader", b"1")
 PUBLISHED = RetrainState.PUBLISHED
+EXPIRING = {"record_retention_hours": 0, "maintenance_interval_seconds": 0.1}
 
 
 def build_commit(version, *, state=None, retrain_id="retrain", record_bytes=1000, reference=None, seed=0):
@@ -175,6 +177,15 @@ async def create_replicas(directory, store, replica_count, **config):
     for replica in replicas:
         replica.peer_urls.update({peer.name: peer.url for peer in replicas if peer is not replica})
     return replicas
+
+
+async def append_id_model(replica, content, model_name="default", state=PUBLISHED):
+    commit, digest = build_commit(await replica.log.get_next_version(), state=state), compute_digest(content)
+    blobs = commit.blobs | {digest: content}
+    commit = replace(commit, blobs=blobs, dependency_digests=list(blobs), coefficient_digest=digest)
+    await replica.log.append_commit(commit, FENCE, model_name=model_name)
+    await replica.log.get_next_version()
+    return commit
 
 
 async def publish_versions(replica, count):

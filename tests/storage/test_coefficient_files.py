@@ -5,24 +5,12 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.entry import Channel
 from testing.waiting import wait_until_async
-from tests.storage.replicas import FENCE, build_commit, flip_byte
-
-EXPIRING = {"record_retention_hours": 0, "maintenance_interval_seconds": 0.1}
-
-
-async def append_id_model(replica, content, model_name="default", state=RetrainState.PUBLISHED):
-    commit, digest = build_commit(await replica.log.get_next_version(), state=state), compute_digest(content)
-    blobs = commit.blobs | {digest: content}
-    commit = replace(commit, blobs=blobs, dependency_digests=list(blobs), coefficient_digest=digest)
-    await replica.log.append_commit(commit, FENCE, model_name=model_name)
-    await replica.log.get_next_version()
-    return commit
+from tests.storage.replicas import EXPIRING, FENCE, append_id_model, build_commit, flip_byte
 
 
 async def expire_record(replicas, commit):

@@ -7,7 +7,7 @@ import pytest
 
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.consensus.store import UnknownOutcomeError, ValueEquals
-from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableError
+from detnewton.storage.errors import CommitDelayedError, CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.head import HEAD_KEY, read_head
 from testing.waiting import wait_until_async
@@ -131,7 +131,7 @@ async def test_damaged_root_and_documents_are_repaired(start_replicas, damage_fi
 
 async def test_documents_are_saved_below_min_free_bytes(start_replicas):
     leader, follower, _ = await start_replicas(min_free_bytes=2**60)
-    with pytest.raises(HistoryUnavailableError, match="the disk is full"):
+    with pytest.raises(CommitDelayedError, match="the disk is full"):
         await leader.append_commit()
     await leader.log.save_documents({"retrain": b"cancelled"}, FENCE)
     assert await read_documents(follower) == {"retrain": b"cancelled"}

@@ -1,6 +1,7 @@
 """A full disk makes its replica unready. A record that is too large for a disk with room does not."""
 
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -8,8 +9,7 @@ import pytest
 
 from detnewton.storage.errors import CommitDelayedError
 from testing.waiting import wait_until_async
-from tests.storage.replicas import FENCE
-from tests.storage.test_coefficient_files import EXPIRING, append_id_model
+from tests.storage.replicas import EXPIRING, FENCE, append_id_model
 
 MIN_FREE_BYTES = 2**26
 
@@ -80,13 +80,22 @@ async def test_disks_without_room_for_a_usual_file_stay_ready_and_can_be_pruned(
     await wait_until_async(lambda: not any(replica.index.blobs.has_blob(digest) for replica in replicas))
 
 
-async def test_small_records_leave_room_for_the_commits_after_them(start_replicas, free_bytes):
-    (replica,) = await start_replicas(1, min_free_bytes=MIN_FREE_BYTES)
-    free_bytes[replica.name] = MIN_FREE_BYTES + 10_000
-    with pytest.raises(CommitDelayedError):
-        await replica.append_commit()
-    free_bytes[replica.name] = MIN_FREE_BYTES + 2**21
-    await replica.append_commit()
+@pytest.mark.parametrize(("replica_count", "full_count"), [(1, 1), (3, 1), (3, 2), (3, 3)])
+async def test_replica_below_min_free_bytes_may_lead_only_if_all_are(
+    start_replicas, free_bytes, replica_count, full_count
+):
+    replicas = await start_replicas(replica_count, min_free_bytes=MIN_FREE_BYTES, **EXPIRING)
+    leader, full_replicas = replicas[-1], replicas[:full_count]
+    for content in (b"old", b"new"):
+        await append_id_model(leader, content)
+    free_bytes.update(dict.fromkeys((replica.name for replica in full_replicas), MIN_FREE_BYTES - 1))
+    await wait_until_async(lambda: all(replica.history.problem for replica in full_replicas))
+    expected = [full_count == replica_count or replica not in full_replicas for replica in replicas]
+    await wait_until_async(lambda: [replica.history.leadership_problem is None for replica in replicas] == expected)
+    with pytest.raises(CommitDelayedError) if full_count > replica_count // 2 else nullcontext():
+        await leader.append_commit()
+    await leader.log.confirm_head()
+    assert await leader.log.coefficients.prune_files(2, FENCE) == (1, len(b"old"))
 
 
 async def test_replica_without_room_for_a_committed_record_is_unready(start_replicas, free_bytes):

@@ -14,8 +14,7 @@ from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.replica_list import ReplicaList
-from tests.storage.replicas import FENCE
-from tests.storage.test_coefficient_files import EXPIRING, append_id_model
+from tests.storage.replicas import EXPIRING, FENCE, append_id_model
 
 MODEL_NAMES = ("default", "other")
 

@@ -8,8 +8,7 @@ from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableErro
 from detnewton.storage.log import index as index_module
 from detnewton.storage.log.documents import find_heads
 from testing.waiting import wait_until_async
-from tests.storage.replicas import FENCE, PUBLISHED, flip_byte, publish_versions, read_documents
-from tests.storage.test_coefficient_files import append_id_model
+from tests.storage.replicas import FENCE, PUBLISHED, append_id_model, flip_byte, publish_versions, read_documents
 
 
 @pytest.mark.parametrize("damage_file", [flip_byte, lambda path: path.write_bytes(b"")], ids=["altered", "emptied"])

@@ -14,7 +14,7 @@ from aiohttp import web
 from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
-from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.errors import CommitDelayedError, HistoryUnavailableError
 from detnewton.storage.replication import wire
 from detnewton.storage.replication.recovery import has_every_version
 from testing.waiting import wait_until_async
@@ -100,7 +100,7 @@ async def test_full_disk_acknowledges_nothing_and_says_why(start_replicas):
     await wait_until_async(lambda: "the disk is full" in (full.history.problem or ""))
     assert not full.has_blobs(commit)
     await other.stop()
-    with pytest.raises(HistoryUnavailableError, match=r"replica-1 answered 507: .*the disk is full"):
+    with pytest.raises(CommitDelayedError, match=r"replica-1 answered 413: .*the disk is full"):
         await leader.append_commit()
     assert (await leader.log.confirm_head()).version == 1
 

@@ -6,11 +6,12 @@ unready and none led, so `model prune` and `retrain --cancel` failed. Each disk 
 **Cause.** A replica that refused an upload no larger than its largest blob counted as full until that upload would fit. All replicas store the same
 files, so they did so together.
 
-**Fix.** A refused upload delays only its commit. A round must leave 1/256 of `min_free_bytes` more, so that the small commits after it leave the
-replica ready. A pruning, a deletion and a revert may use the reserve, as a cancellation already could.
+**Fix.** A refused round delays only its commit. A pruning, a deletion and a revert may use the reserve, as a cancellation already could.
+Those small commits can take the disks below `min_free_bytes`. So an unready replica now leads if a majority has a disk problem and no reachable replica is without one.
+
+**Failed attempt.** A margin that rounds leave above `min_free_bytes` refused rounds that fitted, and did not help if another program filled the disks.
 
 **Test.** `test_disks_without_room_for_a_usual_file_stay_ready_and_can_be_pruned` and the test after it, in `tests/storage/test_full_disks.py`.
 The first replaces a test that required the replica to become unready.
 
-**Cost.** 256 KiB of each disk by default. If other programs take a majority of the disks below `min_free_bytes`, the operator must still free that
-space or lower the setting first.
+**Cost.** An optional field in the replicas' state reports, which release 0.5.0 ignores. No command works on disks with less than 8 MiB free.

@@ -8,7 +8,7 @@ class HistoryUnavailableError(DetnewtonError):
 
 
 class UploadTooLargeError(HistoryUnavailableError):
-    """A replica has no room for a new version's blobs, although it has `min_free_bytes` free."""
+    """A replica has no room for a new version's blobs, although it has room for documents."""
 
 
 class CommitDelayedError(DetnewtonError):

@@ -86,6 +86,13 @@ class History:
         follower_problem = self._follower.problem if self._follower else None
         return self._catch_up_problem or self._local.disk_problem or follower_problem
 
+    @property
+    def leadership_problem(self) -> str | None:
+        """As `problem`, but if all disks have one, a replica must lead so that an operator can prune or cancel."""
+        if self._catch_up_problem is None and self._archive.has_only_unhealthy_disks():
+            return self._follower.problem if self._follower else None
+        return self.problem
+
     def update_peers(self) -> None:
         """Call when the names in `peer_urls` have changed. A changed URL needs no call."""
         has_changed = self._peer_urls.keys() != {peer.name for peer in self._archive.peers}

@@ -44,6 +44,11 @@ class Archive:
         majority = compute_majority(len(self.peers) + 1)
         return versions[majority - 1] if len(versions) >= majority else 0
 
+    def has_only_unhealthy_disks(self) -> bool:
+        """Return whether a majority has a `disk_problem`, and no reachable replica is without one."""
+        states = [self.local.get_state(), *(peer.state for peer in self.peers if peer.state)]
+        return len(states) >= compute_majority(len(self.peers) + 1) and all(item.has_disk_problem for item in states)
+
     def get_common_cluster_version(self) -> int:
         """Return the highest `cluster_version` that every replica supports, or 0 while one is unreachable."""
         versions = (peer.state.supported_cluster_version if peer.state else 0 for peer in self.peers)

@@ -23,8 +23,6 @@ T = TypeVar("T")
 
 _STORE_RESERVE_BYTES = 8 * 2**20
 """The part of `min_free_bytes` that documents may not use."""
-_MARGIN_DIVISOR = 256
-"""A round leaves this fraction of `min_free_bytes` more, so that the commits after it leave the replica ready."""
 
 
 class LocalArchive:
@@ -70,6 +68,7 @@ class LocalArchive:
             evicted_names=self._evicted_names,
             complete_version=state.complete_version,
             skipped_version=state.skipped_version,
+            has_disk_problem=self.disk_problem is not None,
         )
 
     async def record_evictions(self, eviction_ids: Mapping[str, int]) -> None:
@@ -129,9 +128,8 @@ class LocalArchive:
         `uses_reserve` is for commits without a round, so that an operator can cancel or prune on a nearly full disk.
         """
         blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
-        margin_bytes = min_free_bytes // _MARGIN_DIVISOR
         if uses_reserve:
-            min_free_bytes, margin_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES), 0
+            min_free_bytes = min(min_free_bytes, _STORE_RESERVE_BYTES)
         if is_upload:
             if self._upload_sequence_number != (sequence_number := self.index.state.head.sequence_number):
                 self._upload_sequence_number, self._uploaded_digests = sequence_number, set()
@@ -145,13 +143,13 @@ class LocalArchive:
         def write_upload() -> None:
             retained_digests: set[str] = set()
             try:
-                blobs.check_free_space(byte_count + min_free_bytes + margin_bytes)
+                blobs.check_free_space(byte_count + min_free_bytes)
             except OSError:
-                blobs.check_free_space(min_free_bytes)
+                blobs.check_free_space(min(min_free_bytes, _STORE_RESERVE_BYTES))
                 retained_digests = blobs.retain_intact_blobs(chunks_by_digest)
                 added_bytes = byte_count - sum(map(blobs.get_size, retained_digests))
                 try:
-                    blobs.check_free_space(added_bytes + min_free_bytes + margin_bytes)
+                    blobs.check_free_space(added_bytes + min_free_bytes)
                 except OSError as error:
                     message = f"no room for {byte_count} bytes in {blobs.path}: {error.strerror}"
                     raise UploadTooLargeError(message) from None
@@ -160,7 +158,8 @@ class LocalArchive:
         try:
             await self.run_write(write_upload if is_upload else write_fetched_blobs)
         except UploadTooLargeError:
-            if self.reclaim_space is None:
+            await self.recheck_disk()
+            if self.reclaim_space is None or self.disk_problem is not None:
                 raise
             with suppress(HistoryUnavailableError):
                 await self.reclaim_space()

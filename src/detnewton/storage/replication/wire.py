@@ -37,6 +37,7 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     """The replicas whose acknowledgements do not count together with this one."""
     complete_version: int = 0
     skipped_version: int = 0
+    has_disk_problem: bool = False
 
     def holds_commit(self, head: Head) -> bool:
         """Whether the replica has the documents of `head`, its entries and their retained blobs."""

@@ -185,7 +185,7 @@ class Leader:
     async def run(self, log: VersionLog) -> None:
         """Runs until it is cancelled."""
         while True:
-            while self._history.problem is not None:
+            while self._history.leadership_problem is not None:
                 await asyncio.sleep(HEALTH_POLL_SECONDS)
             async with self._consensus.election.acquire_leadership() as leadership:
                 logger.info("elected as the leader", extra={"epoch": leadership.epoch})
@@ -239,9 +239,9 @@ class Leader:
             self.hub.clear_references()
 
     async def _raise_when_unhealthy(self) -> None:
-        while self._history.problem is None:
+        while self._history.leadership_problem is None:
             await asyncio.sleep(HEALTH_POLL_SECONDS)
-        raise TermEndedError(self._history.problem)
+        raise TermEndedError(self._history.leadership_problem)
 
     async def _run_target(self, term: LeaderTerm, target: tuple[str, bool]) -> None:
         """Run the attempts of one model, or of its candidates, until this is cancelled."""
