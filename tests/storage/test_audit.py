@@ -183,6 +183,14 @@ def test_round_that_does_not_resume_the_previous_checkpoint_fails(tmp_path, comm
         audit_directory(tmp_path)
 
 
+def test_round_out_of_order_does_not_hide_a_later_violation(tmp_path, commits):
+    first = replace(commits[0], checkpoint_digest=commits[0].record_digest)
+    altered = replace(commits[2], model=replace(commits[2].model, intercept=commits[2].model.intercept + 1e-6))
+    write_replica(tmp_path, [first, commits[1], altered]).expire_records(1)
+    with pytest.raises(AuditError, match="version 3 violates P5"):
+        audit_directory(tmp_path)
+
+
 def test_republished_model_that_differs_from_its_source_fails(tmp_path, commits):
     index = write_replica(tmp_path, commits)
     source = replace(index.read_entry(1).entry, model=msgspec.Raw(msgspec.json.encode(commits[1].model)))

@@ -75,7 +75,14 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         _check_documents(index)
     _check_coefficient_files(indexes)
     _verify_blob_files(indexes, coefficient_versions | versions_by_digest)
-    version_count, replayed_count = indexes[0].state.version, replay_versions(indexes, retained_rounds)
+    results = dict(zip(retained_rounds, replay_versions(indexes, retained_rounds), strict=True))
+    version_count, replayed_count = indexes[0].state.version, sum(item.is_replayed for item in results.values())
+    # Such rounds cannot be repaired, so they must not keep the other versions from being checked.
+    if subjects := [f"version {version}" for version, result in results.items() if result.is_out_of_order]:
+        raise AuditError(
+            f"P1 is violated in {', '.join(subjects)}: the checkpoint that the round resumed is not its retrain's "
+            f"last saved one. Every other check has passed: {version_count} versions, {replayed_count} rounds replayed"
+        )
     return AuditReport(
         replica_count=len(indexes),
         version_count=version_count,

@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from threadpoolctl import threadpool_limits
@@ -37,21 +38,28 @@ _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob, bool], _Verifi
 }
 
 
-def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
-    """Replay `versions` and return how many had all their blobs. `indexes[0]` holds the entries of them all."""
+class ReplayResult(NamedTuple):
+    is_replayed: bool
+    """False if a blob has expired."""
+    is_out_of_order: bool = False
+    """The checkpoint that the round resumed is not that of its retrain's previous version."""
+
+
+def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> list[ReplayResult]:
+    """Return a result for each of `versions`. `indexes[0]` holds the entries of them all."""
     replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
-    replayed_count = 0
+    results: list[ReplayResult] = []
     max_process_count = _limit_process_count(indexes, versions)
     started_at = time.monotonic()
     for finished_count, version in enumerate(versions, start=1):
-        replayed_count += replay(version)
+        results.append(replay(version))
         remaining_count = len(versions) - finished_count
         process_count = min(remaining_count, count_cores(), max_process_count)
         remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
         if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
             with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-                return replayed_count + sum(executor.map(replay, versions[finished_count:]))
-    return replayed_count
+                return [*results, *executor.map(replay, versions[finished_count:])]
+    return results
 
 
 def _limit_process_count(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
@@ -63,12 +71,12 @@ def _limit_process_count(indexes: Sequence[VersionIndex], versions: Sequence[int
     return min(_MAX_PROCESS_COUNT, _MAX_VECTOR_BYTES // max([1, *byte_counts]))
 
 
-def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
+def _replay_version(states: dict[Path, IndexState], version: int) -> ReplayResult:
     indexes = [VersionIndex(data_directory, state) for data_directory, state in states.items()]
     entry = indexes[0].read_entry(version).entry
     blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
     if entry.record_digest is None or None in blobs.values():
-        return False
+        return ReplayResult(is_replayed=False)
     if has_vectors := bool(entry.vector_digests) and all(
         any(index.blobs.has_blob(digest) for index in indexes) for digest in entry.vector_digests
     ):
@@ -85,8 +93,9 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
             verified = _verify_record(entry.record_digest, get_dependency, has_vectors)
     except AuditError as error:
         raise AuditError(f"version {version}: {error}") from error
-    _compare_with_entry(verified, entry, indexes[0])
-    return has_vectors or not (entry.is_checkpoint or entry.coefficient_digest)
+    _compare_with_entry(verified, entry)
+    is_replayed = has_vectors or not (entry.is_checkpoint or entry.coefficient_digest)
+    return ReplayResult(is_replayed, _is_out_of_order(verified, entry, indexes[0]))
 
 
 def _verify_record(digest: str, get_dependency: _ReadBlob, has_vectors: bool) -> _Verified:
@@ -108,7 +117,7 @@ def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:
     return False
 
 
-def _compare_with_entry(verified: _Verified, entry: Entry, index: VersionIndex) -> None:
+def _compare_with_entry(verified: _Verified, entry: Entry) -> None:
     version = entry.version
     if not _is_served(verified.model, entry.model):
         raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
@@ -116,17 +125,16 @@ def _compare_with_entry(verified: _Verified, entry: Entry, index: VersionIndex) 
         raise AuditError(f"version {version}: the served summary differs from the recorded one")
     checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
     check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
-    if verified.parent_checkpoint_digest is not None:
-        parent = index.read_resolved_entry(version - 1).entry if version > 1 else None
-        state = parent.get_state(entry.model_name) if parent else ModelState()
-        previous = state.published_checkpoint if entry.is_renewal else state.get_checkpoint(entry.is_candidate)
-        is_resumable = previous and previous.is_final == entry.is_renewal and previous.retrain_id == entry.retrain_id
-        expected_digest = previous.digest if previous is not None and is_resumable else None
-        versions_between = range(previous.version + 1 if previous else 1, version)
-        if verified.parent_checkpoint_digest != expected_digest and any(
-            index.read_entry(other_version).entry.is_lost for other_version in versions_between
-        ):
-            return
-        check_equal(
-            version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
-        )
+
+
+def _is_out_of_order(verified: _Verified, entry: Entry, index: VersionIndex) -> bool:
+    if verified.parent_checkpoint_digest is None:
+        return False
+    parent = index.read_resolved_entry(entry.version - 1).entry if entry.version > 1 else None
+    state = parent.get_state(entry.model_name) if parent else ModelState()
+    previous = state.published_checkpoint if entry.is_renewal else state.get_checkpoint(entry.is_candidate)
+    is_resumable = previous and previous.is_final == entry.is_renewal and previous.retrain_id == entry.retrain_id
+    if previous and is_resumable and previous.digest == verified.parent_checkpoint_digest:
+        return False
+    versions_between = range(previous.version + 1 if previous else 1, entry.version)
+    return not any(index.read_entry(version).entry.is_lost for version in versions_between)
