@@ -1,5 +1,6 @@
 """The state while one command is applied."""
 
+from collections.abc import Set
 from typing import Any
 
 from msgspec.structs import replace
@@ -69,6 +70,13 @@ class StateDraft:
         if retrain != self.state.retrains.get(retrain.id):
             self.update_cluster(retrains=self.state.retrains | {retrain.id: retrain})
         return retrain
+
+    def discard_retrains(self, retrain_ids: Set[str]) -> None:
+        """A runner of one of them may outlive it, so no later attempt under the same id gets one of its numbers."""
+        state = self.state
+        number = max([state.discarded_attempt_number, *(state.retrains[key].attempt_count for key in retrain_ids)])
+        retrains = {key: retrain for key, retrain in state.retrains.items() if key not in retrain_ids}
+        self.update_cluster(retrains=retrains, discarded_attempt_number=number)
 
     def update_retrain(self, retrain_id: str, **changes: Any) -> Retrain:
         return self.put_retrain(replace(self.state.retrains[retrain_id], **changes))

@@ -23,8 +23,8 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     if draft.config.get_schedule(command.model).enabled:
         message = f"the configured schedule of model {command.model!r} would train it again: disable that first"
         raise ApiError(ErrorCode.CONFLICT, message)
-    retrains = {key: retrain for key, retrain in state.retrains.items() if retrain.request.model != command.model}
-    revisions = [retrain.request_revision for key, retrain in state.retrains.items() if key not in retrains]
+    retrain_ids = {key for key, retrain in state.retrains.items() if retrain.request.model == command.model}
+    revisions = [state.retrains[key].request_revision for key in retrain_ids]
     change_revision = max(
         model.service_revision, model.schedule.override_revision, model.schedule.pause_revision, *revisions
     )
@@ -34,7 +34,8 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     if len(deletions) > RECORDED_DELETION_COUNT:
         expired_revision = deletions.pop(min(deletions, key=deletions.__getitem__))
         draft.update_cluster(minimum_revision=max(state.minimum_revision, expired_revision))
-    draft.update_cluster(models=models, retrains=retrains, deletion_revisions=deletions)
+    draft.update_cluster(models=models, deletion_revisions=deletions)
+    draft.discard_retrains(retrain_ids)
     if model.label:
         draft.update_cluster(deleted_labels=state.deleted_labels | {command.model: model.label})
 

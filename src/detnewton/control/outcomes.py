@@ -125,9 +125,10 @@ def expire_retrains(draft: StateDraft) -> None:
         targets[retrain.target].append(retrain)
     # A target's newest retrain stays too, so that its client can read the outcome.
     groups = [[retrain for retrain in group[:-1] if retrain.id not in pinned_ids] for group in targets.values()]
-    retrains = state.retrains.copy()
+    expired_ids = set()
     for _ in range(min(excess_count, sum(map(len, groups)))):
-        expired = retrains.pop(max(groups, key=len).pop(0).id)
+        expired = max(groups, key=len).pop(0)
+        expired_ids.add(expired.id)
         if expired.cancelled_revision > draft.state.get_model(expired.request.model).expired_cancellation_revision:
             draft.update_model(expired.request.model, expired_cancellation_revision=expired.cancelled_revision)
-    draft.update_cluster(retrains=retrains)
+    draft.discard_retrains(expired_ids)

@@ -52,9 +52,16 @@ def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
 def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -> Retrain:
     """Return the retrain of `request` with a new attempt, as it will be stored at the next revision."""
     retrain_id, revision = request.compute_id(), draft.state.revision + 1
-    attempt = Attempt(number=1, origin=origin, submitted_at=draft.now, queue_position=revision)
+    offset = draft.state.discarded_attempt_number
+    attempt = Attempt(number=offset + 1, origin=origin, submitted_at=draft.now, queue_position=revision)
     retrain = Retrain(
-        id=retrain_id, request=request, attempt=attempt, requested_at=draft.now, request_revision=revision
+        id=retrain_id,
+        request=request,
+        attempt=attempt,
+        attempt_count=attempt.number,
+        attempt_offset=offset,
+        requested_at=draft.now,
+        request_revision=revision,
     )
     if (previous := draft.state.retrains.get(retrain_id)) is None:
         return retrain
@@ -65,6 +72,7 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
         attempt=replace(attempt, number=number, is_follow_up=bool(result and result.shard_errors)),
         result=result,
         attempt_count=number,
+        attempt_offset=previous.attempt_offset,
         is_resubmitted=True,
         replaced_manifests=previous.replaced_manifests,
         cancelled_revision=previous.cancelled_revision,

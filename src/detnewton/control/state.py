@@ -129,6 +129,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One run of a retrain, on fixed files and against one model in service."""
 
     number: int
+    """With its retrain's id, it identifies the attempt, also after a deletion or an expiry."""
     origin: Origin
     submitted_at: float
     """Unix time. An attempt that replaces an unfinished one keeps it, and `queue_position` too."""
@@ -168,6 +169,9 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     result: Attempt | None = None
     """The last attempt before `attempt` that ended with a converged model."""
     attempt_count: int = 1
+    """The highest `Attempt.number` so far."""
+    attempt_offset: int = 0
+    """`ClusterState.discarded_attempt_number` when the record was created. Its attempts are numbered above it."""
     requested_at: float
     request_revision: int
     """`requested_at` and `request_revision` are those of the last request for it."""
@@ -178,6 +182,11 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     allows_older: bool = False
     allows_label_change: bool = False
     """Both permissions end with the model's next decision."""
+
+    @property
+    def attempt_ordinal(self) -> int:
+        """The number of `attempt` that users see, which starts at 1."""
+        return self.attempt.number - self.attempt_offset
 
     @property
     def is_finished(self) -> bool:
@@ -306,6 +315,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     deleted_labels: dict[str, str] = {}
     """By deleted model. The files still have these columns, and another model must not learn from them."""
     retrains: dict[str, Retrain] = {}
+    discarded_attempt_number: int = 0
+    """The highest `Attempt.number` of the retrains that were deleted or have expired."""
     workers: dict[str, ExpectedWorker] = {}
     registrations: dict[str, StoredRegistration] = {}
     """By snapshot name."""

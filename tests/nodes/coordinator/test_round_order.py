@@ -1,13 +1,16 @@
 """Each attempt has one runner, and a round is saved only if it continues its attempt's last one."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from detnewton.control.commands import CancelRetrain
+from detnewton.control.commands import CancelRetrain, DeleteModel
 from detnewton.control.errors import StaleRoundError
 from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.retrains.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.retrains.runner import RetrainRunner
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import run_idle_leader, run_leader, submit_snapshot
@@ -62,3 +65,31 @@ async def test_round_that_does_not_continue_its_attempt_saves_no_version(deploym
         with pytest.raises(StaleRoundError, match="the attempt has ended"):
             await save_round(term, after_restart, 2)
         assert await term.log.get_next_version() == 4
+
+
+async def test_runner_of_a_deleted_model_saves_no_round_of_its_successor(deployment):
+    deployment.write_snapshot("hour-1")
+    async with run_idle_leader(deployment.config) as term:
+        retrain_id = await submit_snapshot(term, deployment, "hour-1")
+        deleted = term.state.retrains[retrain_id]
+        await term.execute_command(DeleteModel("default", revision=term.state.revision))
+        assert await submit_snapshot(term, deployment, "hour-1") == retrain_id
+        assert not term.is_running(deleted)
+        with pytest.raises(StaleRoundError, match="the attempt has ended"):
+            await save_round(term, deleted, 1, RetrainState.PUBLISHED)
+        assert term.state.get_model("default").publication is None
+
+
+async def test_runner_ends_if_its_report_of_changed_files_has_no_effect(deployment, monkeypatch):
+    deployment.write_snapshot("hour-1")
+    async with run_idle_leader(deployment.config) as term:
+        retrain_id = await submit_snapshot(term, deployment, "hour-1")
+        retrain = term.state.retrains[retrain_id]
+        files = FileWatcher(term, retrain)
+        files.changed_files = retrain.attempt.files
+        monkeypatch.setattr("detnewton.nodes.coordinator.retrains.runner.FileWatcher", lambda *_: files)
+        monkeypatch.setattr(RetrainRunner, "_run_machine", lambda *_: asyncio.Event().wait())
+        monkeypatch.setattr(term, "execute_plan", AsyncMock(side_effect=[None, AssertionError("the runner spins")]))
+        driver = SimpleNamespace(machine=None, take_registrations=list)
+        await RetrainRunner(term, retrain, driver, lambda _: None).run()
+        term.execute_plan.assert_awaited_once()

@@ -314,7 +314,7 @@ class Leader:
             logger.info("resuming from the last saved round", extra={"reason": str(error)})
 
     async def _run_attempt(self, term: LeaderTerm, retrain: Retrain) -> None:
-        fields = {"retrain": retrain.id, "snapshot": retrain.request.snapshot.name, "attempt": retrain.attempt.number}
+        fields = {"retrain": retrain.id, "snapshot": retrain.request.snapshot.name, "attempt": retrain.attempt_ordinal}
         logger.info("retrain started", extra=fields)
         try:
             with self._use_driver(retrain) as driver:

@@ -239,7 +239,7 @@ class LeaderTerm:
         request, attempt = retrain.request, retrain.attempt
         fields = {"retrain": retrain.id, "model": request.model, "snapshot": request.snapshot.name}
         if attempt.number != attempt_number:
-            logger.info("attempt discarded", extra=fields | {"attempt": attempt_number})
+            logger.info("attempt discarded", extra=fields | {"attempt": attempt_number - retrain.attempt_offset})
             return
         duration_seconds = max(0.0, time.time() - attempt.submitted_at)
         self._metrics.record_outcome(Outcome(state=attempt.state, reason=attempt.reason), duration_seconds)

@@ -74,7 +74,7 @@ def describe_retrain(
         shard_errors=attempt.shard_errors,
         skipped_snapshots=attempt.files.skipped_snapshots if attempt.files else {},
         settings=reserve_columns(request.settings, set(attempt.reserved_columns)) if has_settings else None,
-        attempt=attempt.number,
+        attempt=retrain.attempt_ordinal,
         submitted_at=attempt.submitted_at,
         finished_at=attempt.finished_at,
         age_seconds=max(0.0, (attempt.finished_at or time.time()) - attempt.submitted_at),

@@ -104,6 +104,8 @@ class RetrainRunner:
                         raise self._error
                     if observations := self._observe_change():
                         await term.execute_plan(observations, self.retrain.target)
+                        if observations.listings:  # Even if the plan ignores them, which it does without suspending.
+                            break
                         continue
                     if decision is None and await wait_for_event(self._driver.has_decision, self._driver.timer_seconds):
                         decision = self._driver.take_decision()
