@@ -7,6 +7,7 @@ from detnewton.control import commands
 from detnewton.control.admission import describe_refusal, permits_label_change
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError, LowerCoverageError, StaleRoundError
+from detnewton.control.labels import list_reserved_columns
 from detnewton.control.order import parse_snapshot
 from detnewton.control.outcomes import (
     MAX_REASON_LENGTH,
@@ -73,7 +74,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if retrain.result and is_settled(draft.state, retrain, retrain.result, listing):
         report_outcome(draft, restore_result(draft, retrain))
         return
-    reserved_columns = tuple(sorted(_list_reserved_columns(draft, retrain)))
+    reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if (result := retrain.result) and not result.shard_errors:
         is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())
@@ -85,17 +86,6 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:
         _supersede_retrains(draft, retrain)
         _end_preload(draft, retrain)
-
-
-def _list_reserved_columns(draft: StateDraft, retrain: Retrain) -> set[str]:
-    """Return the labels of the other models, including those that are deleted or have not converged yet."""
-    state, request = draft.state, retrain.request
-    labels = [(name, model.label) for name, model in state.models.items()]
-    labels += state.deleted_labels.items()
-    others = (other for other in state.retrains.values() if other.attempt.state is not RetrainState.FAILED)
-    labels += [(other.request.model, other.request.settings.label) for other in others]
-    configured = draft.config.list_implied_columns(request.model, request.settings.label)
-    return configured | {label for name, label in labels if label is not None and name != request.model}
 
 
 def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:

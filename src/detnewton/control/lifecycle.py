@@ -36,8 +36,6 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
         draft.update_cluster(minimum_revision=max(state.minimum_revision, expired_revision))
     draft.update_cluster(models=models, deletion_revisions=deletions)
     draft.discard_retrains(retrain_ids)
-    if model.label:
-        draft.update_cluster(deleted_labels=state.deleted_labels | {command.model: model.label})
 
 
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:

@@ -26,6 +26,7 @@ def finish_attempt(
         gate=outcome.gate,
         served_evaluation=outcome.served_evaluation,
         shard_errors=outcome.shard_errors,
+        reserved_features=outcome.reserved_features or [],
         finished_at=draft.now,
         interruption=interruption,
     )

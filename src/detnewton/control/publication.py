@@ -7,6 +7,7 @@ from detnewton.control import admission
 from detnewton.control.commands import ConfirmVersion, OperatorDecision, PublishVersion, ResetWatermark, TrainedVersion
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
+from detnewton.control.labels import reserve_labels
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.outcomes import interrupt_attempt
 from detnewton.control.state import Attempt, ClusterState, Interruption, Origin, Publication, Retrain, SnapshotId
@@ -85,6 +86,7 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
         chosen_version=source.version,
     )
     _replace_publication(draft, source.model, publication, source.label, pattern)
+    reserve_labels(draft, [source.label])  # An earlier release may have forgotten it.
     if source.sampling is not None:
         draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
     _record_decision(draft, source.model)

@@ -8,6 +8,7 @@ from detnewton.control.attempts import apply_listing, is_in_service, is_settled
 from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
+from detnewton.control.labels import reserve_labels
 from detnewton.control.outcomes import finish_attempt, interrupt_attempt, report_outcome
 from detnewton.control.state import (
     Attempt,
@@ -111,6 +112,7 @@ def enqueue_retrain(draft: StateDraft, retrain: Retrain, listing: Listing) -> No
     request = retrain.request
     draft.advance_revision()
     draft.update_model(request.model)
+    reserve_labels(draft, [request.settings.label])
     draft.put_retrain(retrain)
     if request.publish:
         _record_time(draft, retrain)

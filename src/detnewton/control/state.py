@@ -140,7 +140,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     files: FileSet | None = None
     """None until the snapshot is complete."""
     reserved_columns: tuple[str, ...] = ()
-    """Those that other models implied when the files were fixed."""
+    """The other labels, and an offset that the model does not inherit, when the files were fixed."""
     verdicts: dict[str, ValidationResult] = {}
     failed_check: FailedCheck | None = None
     """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
@@ -159,6 +159,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     gate: GateReport | None = None
     served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
+    reserved_features: list[str] = []
 
 
 class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -200,6 +201,12 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def target(self) -> tuple[str, bool]:
         """A model's publishing retrains are one target, and its candidates are another."""
         return self.request.model, self.request.publish
+
+    def list_implied_columns(self) -> tuple[str, ...]:
+        """Return the `Attempt.reserved_columns` that the request would otherwise select."""
+        requested = self.request.settings
+        reserved = reserve_columns(requested, set(self.attempt.reserved_columns)).reserved_columns or ()
+        return tuple(sorted(set(reserved).difference(requested.reserved_columns or ())))
 
 
 class Sampling(msgspec.Struct, frozen=True, array_like=True):
@@ -312,8 +319,12 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     site_revisions: dict[str, int] = {}
     """At which each site was last suspended or resumed."""
     models: dict[str, ModelRecord] = {}
-    deleted_labels: dict[str, str] = {}
-    """By deleted model. The files still have these columns, and another model must not learn from them."""
+    reserved_labels: dict[str, str] = msgspec.field(default_factory=dict, name="deleted_labels")
+    """The values are all labels that were ever requested. The files have these columns, but they are no features.
+
+    Release 0.5.0 stores a deleted model's label here under that model's name. The other keys begin with "/", as no
+    model's name does, so a leader of that release keeps and applies them.
+    """
     retrains: dict[str, Retrain] = {}
     discarded_attempt_number: int = 0
     """The highest `Attempt.number` of the retrains that were deleted or have expired."""

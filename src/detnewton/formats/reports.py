@@ -8,6 +8,8 @@ import msgspec
 MAX_LISTED_SHARD_COUNT = 1024
 SNAPSHOT_WAIT_PREFIX = "waiting for the snapshot: "
 """Starts the reason of a retrain whose last listing has failed, or has found the files incomplete."""
+RESERVED_FEATURES_PREFIX = "it omits the former features "
+"""Starts the part of a finished retrain's reason that names `Outcome.reserved_features`."""
 
 
 class RoundKind(enum.StrEnum):
@@ -194,6 +196,8 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     damaged_snapshots: dict[str, str] = {}
     """The cause for each older snapshot without which the retrain could have continued."""
     served_evaluation: ServedEvaluation | None = None
+    reserved_features: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """The columns of the model in service that the retrain has omitted because they are reserved."""
 
 
 class WorkerState(enum.StrEnum):

@@ -20,7 +20,7 @@ from detnewton.cli.output import join_lines, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter, describe_replacement
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import RESERVED_FEATURES_PREFIX, RetrainState
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
@@ -125,7 +125,8 @@ def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None
     if status.replaced_by is not None:
         result = f"replaced by version {status.replaced_by}" if status.replaced_by else "no longer in service"
     # With --wait, the reason of a failure is the error message.
-    shows_reason = status.reason and (not arguments.wait or status.state == RetrainState.CANDIDATE)
+    has_warning = status.state == RetrainState.PUBLISHED and RESERVED_FEATURES_PREFIX in status.reason
+    shows_reason = status.reason and (not arguments.wait or status.state == RetrainState.CANDIDATE or has_warning)
     reason = f" ({status.reason})" if shows_reason else ""
     lines = [f"retrain {status.id}: {result}{reason}"]
     if status.state != RetrainState.FAILED:

@@ -57,13 +57,12 @@ def build_spec(request: TrainingRequest) -> RetrainSpec:
 def build_attempt_spec(retrain: Retrain, listing: WindowListing) -> RetrainSpec:
     settings = reserve_columns(retrain.request.settings, set(retrain.attempt.reserved_columns))
     ages = select_snapshot_ages(listing.ages, settings.half_life)
-    implied = sorted(set(settings.reserved_columns or ()).difference(retrain.request.settings.reserved_columns or ()))
     spec = replace(
         build_spec(retrain.request),
         suspended_sites=listing.spec.suspended_sites,
         table_version=listing.spec.table_version,
     )
-    return replace(spec, settings=settings, snapshot_ages=ages, implied_columns=tuple(implied))
+    return replace(spec, settings=settings, snapshot_ages=ages, implied_columns=retrain.list_implied_columns())
 
 
 def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResult] = {}) -> FileSet:

@@ -10,6 +10,7 @@ from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.state import ClusterState
 from detnewton.control.transitions import apply_command
 from detnewton.legacy.importer import delete_legacy_keys, import_state
+from detnewton.legacy.release_0_5 import upgrade_state
 from detnewton.nodes.coordinator.reporting.retrain_lookup import read_trained_version
 from detnewton.storage.consensus.store import Condition, Store
 from detnewton.storage.log.entry import Channel
@@ -24,7 +25,8 @@ async def load_state(
     stored = state = decoder.decode_state(log.get_documents()) if log.get_documents() else None
     if state is None:
         state = replace(await import_state(store, log, config), cluster_id=log.cluster_id)
-    elif state.cluster_id != log.cluster_id:
+    state = upgrade_state(state, config, time.time())
+    if state.cluster_id != log.cluster_id:
         entries = (log.get_channel(Channel.PUBLISHED, name) for name in (head.models if head else ()))
         published = {entry.version: await read_trained_version(log, entry) for entry in entries if entry}
         state = apply_command(state, RestoreCluster(log.cluster_id, published), config, time.time())

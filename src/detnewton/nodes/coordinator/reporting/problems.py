@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, Problem, RetrainStatus, Severity
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.attempts import is_in_service
+from detnewton.control.labels import describe_reserved_features
 from detnewton.control.order import parse_snapshot, resolve_snapshot
 from detnewton.control.schedule import describe_label_mismatch, is_plain_pause, list_schedules
-from detnewton.control.state import Interruption, ModelRecord, Retrain, TrainingRequest
+from detnewton.control.state import ClusterState, Interruption, ModelRecord, Retrain, TrainingRequest
 from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.training.retrain.progress import list_names
@@ -43,6 +45,27 @@ def list_problems(
         problems += _check_published_model(model)
     problems += [*_check_sites(status), *_check_workers(status)]
     return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
+
+
+def list_feature_problems(state: ClusterState) -> list[Problem]:
+    """Return a warning for each model in service that lacks a feature of its predecessor because that is reserved."""
+    problems = []
+    for name, model in state.models.items():
+        if not (model.publication and (retrain := state.retrains.get(model.publication.retrain_id))):
+            continue
+        attempts = (item for item in (retrain.attempt, retrain.result) if item and item.reserved_features)
+        if attempt := next((item for item in attempts if is_in_service(state, retrain, item)), None):
+            cause, remedy = describe_reserved_features(attempt.reserved_features)
+            problem = Problem(
+                severity=Severity.WARNING,
+                message=f"Version {model.publication.version}{_qualify_model(name)} is in service, and lacks features.",
+                cause=cause,
+                actions=[Action(f"If a label was mistyped, retrain; {remedy}.")],
+                model=name,
+                retrain_id=retrain.id,
+            )
+            problems.append(problem)
+    return problems
 
 
 def _check_replicas(status: ClusterStatus) -> Iterator[Problem]:

@@ -41,7 +41,7 @@ from detnewton.nodes.coordinator.leadership.expected_workers import describe_con
 from detnewton.nodes.coordinator.leadership.leader import LiveState
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.reporting.problems import describe_resubmission, list_problems
+from detnewton.nodes.coordinator.reporting.problems import describe_resubmission, list_feature_problems, list_problems
 from detnewton.nodes.coordinator.reporting.retrain_lookup import find_retrain
 from detnewton.nodes.coordinator.reporting.versions import describe_version
 from detnewton.storage.log.entry import Channel, Entry
@@ -267,6 +267,7 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
     queued = [describe(record) for record in others]
     late = [retrain for retrain in queued if retrain.age_seconds > retrain.deadline_seconds]
     problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems, late)
+    problems += list_feature_problems(control) if control else []
     return replace(status, problems=problems)
 
 

@@ -19,6 +19,7 @@ from detnewton.concurrency.tasks import (
     wait_for_first,
 )
 from detnewton.control.commands import FailAttempt, RegisterShards, SkipSnapshots
+from detnewton.control.labels import report_omitted_columns
 from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
 from detnewton.control.registrations import find_registrations
 from detnewton.control.snapshots import find_failures, find_rate_conflicts
@@ -32,6 +33,7 @@ from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
+from detnewton.storage.log.entry import Channel
 from detnewton.training.retrain.commit import CommitDraft
 from detnewton.training.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
@@ -160,7 +162,14 @@ class RetrainRunner:
             if isinstance(error, MissingClassError) and files and await self._driver.call_machine(has_all_splits):
                 verdict = ValidationResult(files.snapshot_key, str(error), is_replaced=True)
         outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
-        await self._term.execute_command(FailAttempt(*self._key, outcome, verdict))
+        await self._term.execute_command(FailAttempt(*self._key, self._report_omissions(outcome), verdict))
+
+    def _report_omissions(self, outcome: Outcome) -> Outcome:
+        """A mistyped label of another request must not silently remove a feature of the model in service."""
+        served = self._term.log.get_channel(Channel.PUBLISHED, self.retrain.request.model)
+        if served is None or not (implied_columns := self.retrain.list_implied_columns()):
+            return outcome
+        return report_omitted_columns(outcome, served.decode_model(), implied_columns)
 
     async def _run_machine(self, files: FileWatcher) -> None:
         """It writes nothing, so it may be cancelled."""
@@ -254,7 +263,7 @@ class RetrainRunner:
         if await self._confirm_files(files, []):
             if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
                 raise UnfitSnapshotsError(verdicts, is_permanent=False)
-            await self._term.execute_command(FailAttempt(*self._key, outcome))
+            await self._term.execute_command(FailAttempt(*self._key, self._report_omissions(outcome)))
 
     def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, ValidationResult]:
         """Return the older snapshots without which the failed retrain may succeed."""
@@ -315,6 +324,8 @@ class RetrainRunner:
         elif not self.is_renewing:
             await self._driver.refresh_progress()
         commit = await run_in_daemon_thread(draft.encode_record, self._term.config.history.max_vector_bytes > 0)
+        if commit.outcome is not None:
+            commit = replace(commit, outcome=self._report_omissions(commit.outcome))
         if self.is_renewing:
             await self._term.save_renewal(commit, self.retrain.request.model, combine_seconds)
         else:

@@ -1,0 +1,26 @@
+"""Records the permanent facts that earlier releases only derived from what had not expired."""
+
+from collections.abc import Iterator
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.draft import StateDraft
+from detnewton.control.labels import reserve_labels
+from detnewton.control.state import ClusterState
+
+
+def upgrade_state(state: ClusterState, config: DeploymentConfig, now: float) -> ClusterState:
+    """Return `state` itself if it has them all. Every term calls this, because a leader of 0.5.0 may precede it."""
+    draft = StateDraft(state, config, now)
+    reserve_labels(draft, _iterate_labels(state, config))
+    return draft.state
+
+
+def _iterate_labels(state: ClusterState, config: DeploymentConfig) -> Iterator[str | None]:
+    yield from state.reserved_labels.values()
+    for model in state.models.values():
+        yield model.label
+        yield from (record.sampling.columns[0] for record in model.snapshots.values() if record.sampling)
+    for retrain in state.retrains.values():
+        yield retrain.request.settings.label
+        for attempt in filter(None, (retrain.attempt, retrain.result)):
+            yield from (name for name in attempt.reserved_columns if name != config.training.offset)
