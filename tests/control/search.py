@@ -7,9 +7,12 @@ from typing import NamedTuple
 
 from detnewton.formats.reports import RetrainState
 from tests.control.concurrent_world import CANDIDATE_TARGET, DEFAULT_TARGET, OTHER_MODEL, OTHER_TARGET, ConcurrentWorld
+from tests.control.expiring_world import DUE_SNAPSHOT, ExpiringWorld
+from tests.control.site_world import SiteWorld
 from tests.control.world import InvariantError, World
 
 FINISH = call("finish")
+FAIL = call("finish", RetrainState.FAILED)
 FIRST_HOUR = [call("submit", "hour-1"), FINISH]
 TWO_HOURS = [*FIRST_HOUR, call("submit", "hour-2"), FINISH]
 THREE_TARGETS = [
@@ -172,6 +175,68 @@ SCENARIOS = {
         ],
         4,
         ConcurrentWorld,
+    ),
+    "stale runners": Scenario(
+        [call("submit", "hour-1", model=OTHER_MODEL), call("start_runner")],
+        [
+            call("submit", "hour-1", model=OTHER_MODEL),
+            call("delete_model", OTHER_MODEL),
+            call("cancel"),
+            call("expire_retrains", OTHER_MODEL),
+            call("write_files", "hour-1"),
+            call("start_runner"),
+            *(call("save_round", index) for index in (0, -1)),
+        ],
+        4,
+        ExpiringWorld,
+    ),
+    "reserved labels": Scenario(
+        [call("submit", "hour-1", model=OTHER_MODEL, label="converted")],
+        [
+            call("submit", "hour-2", model=OTHER_MODEL, label="viewed", allows_label_change=True),
+            call("submit", "hour-2"),
+            call("delete_model", OTHER_MODEL),
+            call("cancel"),
+            call("expire_retrains", OTHER_MODEL),
+            FAIL,
+            FINISH,
+        ],
+        4,
+        ExpiringWorld,
+    ),
+    "expired cancellations": Scenario(
+        [call("write_files", "hour-01"), call("set_schedule", True, "hour-%H"), call("submit", "hour-1"), FAIL],
+        [
+            *(call("run_schedule", advances) for advances in (True, False)),
+            *(call("submit", "hour-01", **DUE_SNAPSHOT, has_revision=has_revision) for has_revision in (True, False)),
+            call("cancel"),
+            call("expire_retrains"),
+            FAIL,
+        ],
+        4,
+        ExpiringWorld,
+    ),
+    "paused follow-ups": Scenario(
+        [*FIRST_HOUR, call("set_schedule", True), call("run_schedule"), call("finish", coverage=0.95)],
+        [
+            *(call(name, value) for name in ("set_pause", "set_schedule") for value in (True, False)),
+            call("return_data"),
+            call("write_files", "hour-2"),
+            FINISH,
+        ],
+        4,
+    ),
+    "suspensions": Scenario(
+        [call("submit", "hour-1")],
+        [
+            *(call("set_suspension", is_suspended) for is_suspended in (True, False)),
+            *(call("submit", "hour-1", **settings) for settings in ({}, {"l2": 1.0})),
+            call("write_files", "hour-1"),
+            call("finish", coverage=0.95),
+            FINISH,
+        ],
+        5,
+        SiteWorld,
     ),
 }
 

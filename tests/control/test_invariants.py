@@ -4,7 +4,18 @@ import inspect
 
 import pytest
 
-from detnewton.control import admission, attempts, lifecycle, planning, publication, requests, schedule, transitions
+from detnewton.control import (
+    admission,
+    attempts,
+    lifecycle,
+    outcomes,
+    planning,
+    publication,
+    requests,
+    schedule,
+    site_rows,
+    transitions,
+)
 from tests.control.search import SCENARIOS, search_scenario
 from tests.control.world import InvariantError
 
@@ -82,6 +93,28 @@ DEFECTS = {
     "a target runs two attempts": (
         planning._plan_running_attempts, " if running_by_target.get(retrain.target, replaced) is replaced", "",
         "concurrent models", "progress",
+    ),
+    "attempt numbers are reused": (
+        requests.build_retrain, "draft.state.discarded_attempt_number", "0", "stale runners", "attempt",
+    ),
+    "two runners save the same round": (
+        attempts.check_round_order, "attempt.version != command.previous_version", "False", "stale runners", "round",
+    ),
+    "a label is reserved only by a publication": (
+        requests.enqueue_retrain, "[request.settings.label]", "[]", "reserved labels", "reserved label",
+    ),
+    "a cancellation expires": (
+        outcomes.record_expired_cancellation, "retrain.is_cancelled and", "False and", "expired cancellations",
+        "cancellation",
+    ),
+    "the schedule's last retrain expires": (
+        outcomes.expire_retrains, 'model.schedule.last_retrain_id or ""', '""', "expired cancellations", "repetition",
+    ),
+    "a follow-up outlasts a pause": (
+        schedule.is_paused, "retrain.attempt.origin is Origin.RETURNED_DATA", "False", "paused follow-ups", "schedule",
+    ),
+    "a snapshot is published again without a site": (
+        site_rows.describe_site_loss, "request.publish and", "False and", "suspensions", "site rows",
     ),
 }  # fmt: skip
 

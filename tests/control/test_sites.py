@@ -5,25 +5,12 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from detnewton.config.coordinator import SnapshotSettings
+from detnewton.control import outcomes
 from detnewton.control.commands import RecordListing, SetSiteSuspension
 from detnewton.formats.reports import RetrainState
-from tests.control.world import CONFIG, World
-
-SITES = "east", "west"
-
-
-class SiteWorld(World):
-    config = replace(CONFIG, snapshots=SnapshotSettings(site_roots={site: site for site in SITES}))
-
-    def list_files(self, name):
-        files, suspended_sites = super().list_files(name), self.state.suspended_sites
-        site_keys = {site: files.digest for site in SITES if site not in suspended_sites}
-        key = f"{files.digest}/{suspended_sites}"
-        return replace(files, snapshot_key=key, digest=key, suspended_sites=suspended_sites, site_keys=site_keys)
-
-    def set_suspension(self, is_suspended, site="east", **options):
-        return self.send(SetSiteSuspension(site, is_suspended), **options)
+from detnewton.legacy.release_0_5 import upgrade_state
+from tests.control.site_world import SiteWorld
+from tests.control.world import World
 
 
 def test_unfinished_retrain_starts_again_and_ignores_a_listing_from_before_the_suspension():
@@ -87,3 +74,54 @@ def test_a_suspension_does_not_make_the_old_files_of_a_recurring_name_look_new()
     assert world.set_suspension(True) and (retrain_id := world.submit("latest", time=5400))
     assert "still has the files" in world.get_attempt(retrain_id).reason
     assert world.write_files("latest") and world.finish()
+
+
+@pytest.mark.parametrize("coverage", [1.0, 0.95])
+@pytest.mark.parametrize("change", ["settings", "files", "rollback"])
+def test_published_snapshot_is_not_published_again_without_a_site(change, coverage, monkeypatch):
+    monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 1)
+    world = SiteWorld()
+    assert world.submit("hour-1") and world.finish(coverage=coverage) and world.set_suspension(True)
+    assert change != "files" or world.write_files("hour-1")
+    assert change != "rollback" or (world.submit("hour-2") and world.finish())
+    options = {"settings": {"l2": 1.0}, "files": {}, "rollback": {"allows_older": True}}[change]
+    assert not world.submit("hour-1", **options) and "the rows of the sites ['east']" in world.refusal
+    assert world.set_suspension(False) and world.submit("hour-1", **options) and world.finish()
+
+
+def test_request_of_a_partial_model_is_not_repeated_without_a_site():
+    world = SiteWorld()
+    assert world.submit("hour-1") and world.finish(coverage=0.95) and world.set_suspension(True)
+    assert not world.submit("hour-1") and "the rows of the sites ['east']" in world.refusal
+
+
+def test_suspension_fails_a_queued_retrain_of_the_published_snapshot():
+    world = SiteWorld()
+    assert world.submit("hour-1") and world.finish()
+    retrain_id = world.submit("hour-1", l2=1.0)
+    assert world.set_suspension(True)
+    world.list_unfinished()
+    attempt = world.get_attempt(retrain_id)
+    assert attempt.state is RetrainState.FAILED and "the rows of the sites ['east']" in attempt.reason
+
+
+def test_snapshot_without_the_site_is_corrected_and_a_candidate_is_promoted_during_a_suspension():
+    world = SiteWorld()
+    assert world.submit("hour-1") and world.finish() and world.set_suspension(True)
+    assert world.submit("hour-1", publish=False) and world.finish() and world.republish(-1)
+    assert world.submit("hour-2") and world.finish() and world.submit("hour-2", l2=1.0) and world.finish()
+
+
+def test_upgrade_records_the_sites_of_the_model_in_service():
+    world = SiteWorld()
+    for time in (3600, 7200):
+        assert world.write_files("latest") and world.submit("latest", time=time) and world.finish()
+    assert world.republish(0)
+    model = world.state.get_model("default")
+    records = {name: replace(item, published_sites=(), published_time=None) for name, item in model.snapshots.items()}
+    stored = replace(world.state, models={"default": replace(model, snapshots=records)})
+
+    world.state = upgrade_state(stored, world.config, world.now)
+
+    assert upgrade_state(world.state, world.config, world.now) is world.state and world.set_suspension(True)
+    assert not world.submit("latest", time=3600, l2=1.0, allows_older=True) and "suspended" in world.refusal

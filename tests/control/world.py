@@ -121,7 +121,7 @@ class World:
             if step := self.cancellation_steps.get(retrain.id):
                 require_invariant("cancellation", any(item.sent_at > step for item in self.list_requests(retrain.id)))
             is_enabled = self.pause_step is None and self.command_pause_step is None
-            require_invariant("schedule", is_enabled or retrain.attempt.origin is not Origin.SCHEDULE)
+            require_invariant("schedule", is_enabled or retrain.attempt.origin is Origin.REQUEST)
 
     def list_requests(self, retrain_id):
         writes = (write for write, _ in self.accepted if isinstance(write.command, commands.SubmitRetrain))

@@ -6,6 +6,7 @@ from detnewton.api import ErrorCode
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import parse_snapshot
+from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import ClusterState, ModelRecord, Retrain, SnapshotId, TrainingRequest
 
 _PERMISSION = "set allow_older (--allow-older)"
@@ -90,7 +91,7 @@ def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
     runnable = (other for other in state.list_publishing(request.model) if other.is_runnable)
     if not any(permits_label_change(other, retrain) for other in (retrain, *runnable)):
         refusal = refusal or describe_label_change(request.model, request.settings.label, get_served_label(model))
-    return refusal or describe_later_request(model, retrain)
+    return refusal or describe_later_request(model, retrain) or describe_site_loss(state, request)
 
 
 def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
@@ -150,7 +151,7 @@ def check_revision(draft: StateDraft, retrain: Retrain, revision: int | None) ->
             changes.append((model.decision_revision, f"the published version of model {request.model!r} has changed"))
     elif request.publish and (describe_rollback(model, request.snapshot) or describe_queue_conflict(state, retrain)):
         draft.require_revision(None, 0, "a newer snapshot or an operator's choice is published or queued")
-    elif previous is None:
+    elif previous is None and not retrain.cancelled_revision:
         return
     for change_revision, change in sorted(changes, reverse=True):
         known_revision = previous.request_revision if revision is None and previous else revision

@@ -17,6 +17,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
+from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -73,6 +74,9 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
             draft.update_attempt(retrain.id, verdicts={}, failed_check=None)  # They may rest on the replaced files.
     if retrain.result and is_settled(draft.state, retrain, retrain.result, listing):
         report_outcome(draft, restore_result(draft, retrain))
+        return
+    if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
+        report_outcome(draft, finish_attempt(draft, retrain.id, Outcome(state=RetrainState.FAILED, reason=refusal)))
         return
     reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
@@ -151,6 +155,8 @@ def fail_attempt(draft: StateDraft, command: commands.FailAttempt) -> None:
 def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, coverage: float) -> Outcome:
     """Return the outcome of an attempt whose optimizer and release gate have given `outcome`."""
     retrain = state.retrains[retrain_id]
+    time = retrain.request.snapshot.time
+    outcome = replace(outcome, logical_time=time and (time.scale, time.value), snapshot_pattern=retrain.request.pattern)
     if not retrain.request.publish:
         if outcome.state is RetrainState.REJECTED:
             outcome = replace(outcome, reason=f"converged, but the release gate would reject it: {outcome.reason}")

@@ -137,6 +137,10 @@ class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
     coverage: float
     sampling: Sampling | None
     """None if the model does not state it."""
+    snapshot_id: SnapshotId | None = None
+    pattern: str = ""
+    """`snapshot_id` and `pattern` are those of the retrain's request. `snapshot_id` is None if the entry lacks them."""
+    suspended_sites: tuple[str, ...] = ()
 
 
 class OperatorDecision(enum.StrEnum):

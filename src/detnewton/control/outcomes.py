@@ -11,6 +11,8 @@ from detnewton.validation.ledger import ValidationResult, compute_settings_diges
 MAX_REASON_LENGTH = 4000
 RETAINED_RETRAIN_COUNT = 100
 """Besides the last one of each named model, which never expires."""
+RECORDED_CANCELLATION_COUNT = 2100
+"""For each model, of retrains that have expired."""
 _MODEL_MEASURES = GateMeasure.EXPECTED_LOG_LOSS, GateMeasure.BASELINE
 """A failure of these says nothing about the newest snapshot."""
 
@@ -112,6 +114,20 @@ def _record_verdict(draft: StateDraft, retrain: Retrain) -> None:
             draft.update_snapshot(request.model, name, verdict=verdict)
 
 
+def record_expired_cancellation(draft: StateDraft, retrain: Retrain) -> None:
+    """Keep any cancellation of `retrain`, whose record has expired, in its model's."""
+    model = draft.state.get_model(retrain.request.model)
+    cancellations = model.expired_cancellations
+    if retrain.is_cancelled and retrain.request.publish:
+        cancellations = cancellations | {retrain.id: retrain.cancelled_revision}
+        if len(cancellations) > RECORDED_CANCELLATION_COUNT:
+            del cancellations[min(cancellations, key=cancellations.__getitem__)]
+    revision = max(model.expired_cancellation_revision, retrain.cancelled_revision)
+    draft.update_model(
+        retrain.request.model, expired_cancellation_revision=revision, expired_cancellations=cancellations
+    )
+
+
 def expire_retrains(draft: StateDraft) -> None:
     """Delete the oldest finished retrains of the target that has the most, except those that a model refers to."""
     state = draft.state
@@ -120,6 +136,7 @@ def expire_retrains(draft: StateDraft) -> None:
     if (excess_count := len(finished) - named_count - RETAINED_RETRAIN_COUNT) <= 0:
         return
     pinned_ids = {model.last_retrain_id for model in state.models.values()}
+    pinned_ids |= {model.schedule.last_retrain_id or "" for model in state.models.values()}
     pinned_ids |= {model.publication.retrain_id for model in state.models.values() if model.publication}
     targets: dict[tuple[str, bool], list[Retrain]] = defaultdict(list)
     for retrain in sorted(finished, key=lambda item: (item.attempt.finished_at or 0.0, item.request_revision)):
@@ -130,6 +147,5 @@ def expire_retrains(draft: StateDraft) -> None:
     for _ in range(min(excess_count, sum(map(len, groups)))):
         expired = max(groups, key=len).pop(0)
         expired_ids.add(expired.id)
-        if expired.cancelled_revision > draft.state.get_model(expired.request.model).expired_cancellation_revision:
-            draft.update_model(expired.request.model, expired_cancellation_revision=expired.cancelled_revision)
+        record_expired_cancellation(draft, expired)
     draft.discard_retrains(expired_ids)

@@ -7,8 +7,8 @@ from typing import NamedTuple
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control import commands
 from detnewton.control.commands import Command, Listing
-from detnewton.control.schedule import Discovery, find_due_retrain, get_settings
-from detnewton.control.state import ClusterState, Interruption, Origin, Retrain
+from detnewton.control.schedule import Discovery, find_due_retrain, is_paused
+from detnewton.control.state import ClusterState, Interruption, Retrain
 from detnewton.control.transitions import apply_command
 from detnewton.formats.reports import RetrainState
 
@@ -64,8 +64,7 @@ def plan_commands(
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]
-    scheduled = {item.request.model for item in state.list_unfinished() if item.attempt.origin is Origin.SCHEDULE}
-    paused_names = sorted(name for name in scheduled if not get_settings(state, config, name).enabled)
+    paused_names = sorted({item.request.model for item in state.list_unfinished() if is_paused(state, config, item)})
     planned += map(commands.EndScheduledRetrains, paused_names)
     return planned or list(_plan_running_attempts(state, observations, config))
 
@@ -82,7 +81,7 @@ def apply_plan(state: ClusterState, observations: Observations, config: Deployme
 def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: float) -> list[Retrain]:
     """Return the retrains that get a follow-up if their missing data returns; at most one for each model."""
     busy_targets = {retrain.target for retrain in state.retrains.values() if retrain.is_runnable}
-    publications = (model.publication for model in state.models.values())
+    publications = (model.publication for model in state.models.values() if not model.schedule.is_stopped)
     return [
         retrain
         for publication in publications
@@ -90,7 +89,7 @@ def list_partial_retrains(state: ClusterState, config: DeploymentConfig, now: fl
         if (retrain := state.retrains.get(publication.retrain_id)) and retrain.target not in busy_targets
         if retrain.attempt.state is RetrainState.PUBLISHED
         or retrain.attempt.interruption is Interruption.LOWER_COVERAGE
-        if retrain.attempt.files and retrain.cancelled_revision <= retrain.request_revision
+        if retrain.attempt.files and not retrain.is_cancelled
         if retrain.attempt.files.suspended_sites == state.suspended_sites
         if now < retrain.requested_at + config.timing.deadline_seconds
     ]

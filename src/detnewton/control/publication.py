@@ -10,8 +10,20 @@ from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
 from detnewton.control.order import resolve_snapshot
 from detnewton.control.outcomes import interrupt_attempt
-from detnewton.control.state import Attempt, ClusterState, Interruption, Origin, Publication, Retrain, SnapshotId
+from detnewton.control.site_rows import record_published_sites
+from detnewton.control.state import (
+    Attempt,
+    ClusterState,
+    Interruption,
+    LogicalTime,
+    ModelRecord,
+    Origin,
+    Publication,
+    Retrain,
+    SnapshotId,
+)
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.snapshot_pattern import is_wrapping
 
 
 def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> None:
@@ -38,6 +50,7 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
     if is_rollback or changes_label:
         draft.update_model(request.model, decision_revision=max(model.decision_revision, retrain.request_revision))
     _replace_publication(draft, request.model, publication, request.settings.label, request.pattern)
+    record_published_sites(draft, request.model, request.snapshot, attempt.files, attempt.files.suspended_sites)
     end_refused_retrains(draft, request.model)
 
 
@@ -86,8 +99,9 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
         chosen_version=source.version,
     )
     _replace_publication(draft, source.model, publication, source.label, pattern)
+    record_published_sites(draft, source.model, snapshot, files, source.suspended_sites)
     reserve_labels(draft, [source.label])  # An earlier release may have forgotten it.
-    if source.sampling is not None:
+    if source.sampling is not None and not _has_recurred(draft.state.get_model(source.model), snapshot):
         draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
     _record_decision(draft, source.model)
     if last := draft.state.retrains.get(draft.state.get_model(source.model).last_retrain_id):
@@ -136,7 +150,15 @@ def _find_retrain(state: ClusterState, source: TrainedVersion) -> Retrain | None
 def _identify_snapshot(state: ClusterState, source: TrainedVersion) -> tuple[SnapshotId, str]:
     if retrain := _find_retrain(state, source):
         return retrain.request.snapshot, retrain.request.pattern
-    return resolve_snapshot(state.get_model(source.model), source.snapshot)
+    if source.snapshot_id:
+        return source.snapshot_id, source.pattern
+    model = state.get_model(source.model)
+    snapshot, pattern = resolve_snapshot(model, source.snapshot)
+    record = model.snapshots.get(source.snapshot)
+    if snapshot.time and ((pattern and is_wrapping(pattern)) or (record and record.previous_key)):
+        # The recorded time is the name's newest. That of `source` is unknown, so it counts as the oldest.
+        snapshot = SnapshotId(snapshot.name, LogicalTime(snapshot.time.scale, min(0, snapshot.time.value)))
+    return snapshot, pattern
 
 
 def _check_revision(draft: StateDraft, command: PublishVersion) -> None:
@@ -197,8 +219,15 @@ def _replace_publication(
         draft.update_snapshot(model_name, name, time=time)
     if record and record.time == time and publication.snapshot_key:
         draft.update_snapshot(model_name, name, key=publication.snapshot_key)
-    if record and record.verdict and publication.snapshot_key in ("", record.verdict.key):
+    verdict = record.verdict if record and not _has_recurred(model, publication.snapshot) else None
+    if verdict and publication.snapshot_key in ("", verdict.key):
         draft.update_snapshot(model_name, name, verdict=None)
+
+
+def _has_recurred(model: ModelRecord, snapshot: SnapshotId) -> bool:
+    """Return whether the record of the snapshot's name describes the files of another time."""
+    record = model.snapshots.get(snapshot.name)
+    return record is not None and bool(record.previous_key) and record.time != snapshot.time
 
 
 def _record_decision(draft: StateDraft, model_name: str) -> None:

@@ -9,7 +9,7 @@ from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, Su
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
-from detnewton.control.outcomes import finish_attempt, interrupt_attempt, report_outcome
+from detnewton.control.outcomes import finish_attempt, interrupt_attempt, record_expired_cancellation, report_outcome
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -65,7 +65,8 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
         request_revision=revision,
     )
     if (previous := draft.state.retrains.get(retrain_id)) is None:
-        return retrain
+        cancelled_revision = draft.state.get_model(request.model).expired_cancellations.get(retrain_id, 0)
+        return replace(retrain, cancelled_revision=cancelled_revision, is_resubmitted=bool(cancelled_revision))
     has_converged = previous.is_finished and previous.attempt.state is not RetrainState.FAILED
     result, number = previous.attempt if has_converged else previous.result, previous.attempt_count + 1
     return replace(
@@ -111,7 +112,9 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
 def enqueue_retrain(draft: StateDraft, retrain: Retrain, listing: Listing) -> None:
     request = retrain.request
     draft.advance_revision()
-    draft.update_model(request.model)
+    cancellations = draft.state.get_model(request.model).expired_cancellations
+    remaining = {key: revision for key, revision in cancellations.items() if key != retrain.id}
+    draft.update_model(request.model, expired_cancellations=remaining)
     reserve_labels(draft, [request.settings.label])
     draft.put_retrain(retrain)
     if request.publish:
@@ -222,7 +225,7 @@ def cancel_retrain(draft: StateDraft, command: CancelRetrain) -> None:
             if retrain.id in draft.state.retrains:
                 draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
             else:
-                draft.update_model(retrain.request.model, expired_cancellation_revision=draft.advance_revision())
+                record_expired_cancellation(draft, replace(retrain, cancelled_revision=draft.advance_revision()))
         return
     if retrain.is_finished:
         raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} is already {retrain.attempt.state}")

@@ -20,7 +20,7 @@ from detnewton.control.commands import (
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import parse_snapshot
-from detnewton.control.outcomes import interrupt_attempt
+from detnewton.control.outcomes import interrupt_attempt, restore_result
 from detnewton.control.requests import build_retrain, enqueue_retrain
 from detnewton.control.state import (
     ClusterState,
@@ -153,7 +153,8 @@ def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discov
 def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     state, request = draft.state, command.request
     retrain = build_retrain(draft, request, Origin.SCHEDULE)
-    if (previous := state.retrains.get(retrain.id)) is None or _needs_attempt(previous, command.listing):
+    previous = state.retrains.get(retrain.id)
+    if _needs_attempt(previous, command.listing) if previous else not retrain.cancelled_revision:
         _check_label(draft, request.model)
         admission.check_admission(state, retrain)
         _end_outdated_retrains(draft, retrain)
@@ -177,7 +178,7 @@ def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
 
 def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
     """A schedule repeats a retrain only after its own pause or for other files, and never a cancelled one."""
-    if not previous.is_finished or previous.cancelled_revision > previous.request_revision:
+    if not previous.is_finished or previous.is_cancelled:
         return False
     files = previous.attempt.files
     if isinstance(listing, FileSet) and files and listing.is_restriction_of(files):
@@ -258,10 +259,21 @@ def _enable_override(draft: StateDraft, command: SetSchedulePause, override: Sch
     set_schedule(draft, SetSchedule(command.model, settings, revision=command.revision))
 
 
+def is_paused(state: ClusterState, config: DeploymentConfig, retrain: Retrain) -> bool:
+    """Return whether the unfinished `retrain` must end. Only a requested one runs during a pause."""
+    if retrain.attempt.origin is Origin.RETURNED_DATA:
+        return state.get_model(retrain.request.model).schedule.is_stopped
+    return retrain.attempt.origin is Origin.SCHEDULE and not get_settings(state, config, retrain.request.model).enabled
+
+
 def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> None:
-    """If the schedule resumes within their interval, it submits them again."""
+    """If the schedule resumes within their interval, or for a follow-up within its deadline, they start again."""
     for retrain in draft.state.list_publishing(command.model):
-        if retrain.attempt.origin is Origin.SCHEDULE:
+        if not is_paused(draft.state, draft.config, retrain):
+            continue
+        if retrain.attempt.origin is Origin.RETURNED_DATA:
+            restore_result(draft, retrain)
+        else:
             interrupt_attempt(draft, retrain, Interruption.PAUSED, "cancelled, because its schedule was paused")
             schedule = draft.state.get_model(command.model).schedule
             if retrain.id == schedule.last_retrain_id:

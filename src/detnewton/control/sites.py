@@ -6,6 +6,7 @@ from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.outcomes import restore_result
+from detnewton.control.site_rows import list_known_sites
 from detnewton.control.state import Origin
 
 
@@ -21,7 +22,7 @@ def set_site_suspension(draft: StateDraft, command: SetSiteSuspension) -> None:
     sites = tuple(sorted({site}.symmetric_difference(state.suspended_sites)))
     if command.is_suspended:
         _check_site(draft, site)
-        if _list_known_sites(draft).issubset(sites):
+        if list_known_sites(draft).issubset(sites):
             raise ApiError(ErrorCode.CONFLICT, f"site {site!r} is the last one that is not suspended")
     if change_revision or command.revision is not None:
         draft.require_revision(command.revision, change_revision, f"site {site!r} has been suspended or resumed")
@@ -37,14 +38,5 @@ def _check_site(draft: StateDraft, site: str) -> None:
     if not (draft.config.snapshots.site_roots or draft.config.snapshots.site_partition):
         message = "no file belongs to a site, because neither snapshots.site_roots nor snapshots.site_partition is set"
         raise ApiError(ErrorCode.CONFLICT, message)
-    if site not in (known_sites := _list_known_sites(draft)):
+    if site not in (known_sites := list_known_sites(draft)):
         raise ApiError(ErrorCode.NOT_FOUND, f"site {site[:64]!r} is not one of {sorted(known_sites)}")
-
-
-def _list_known_sites(draft: StateDraft) -> set[str]:
-    state, config = draft.state, draft.config
-    if config.snapshots.site_roots:
-        return set(config.snapshots.site_roots)
-    sites = {*state.site_revisions, *(relay.site for relay in config.relays)}
-    sites.update(worker.status.site for worker in state.workers.values())
-    return sites.union(*(item.attempt.files.site_keys for item in state.retrains.values() if item.attempt.files)) - {""}

@@ -194,6 +194,10 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.attempt.state in FINISHED_STATES
 
     @property
+    def is_cancelled(self) -> bool:
+        return self.cancelled_revision > self.request_revision
+
+    @property
     def is_runnable(self) -> bool:
         return not self.is_finished and self.attempt.files is not None
 
@@ -230,6 +234,9 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     site_keys: dict[str, str] = {}
     previous_site_keys: dict[str, str] = {}
     """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
+    published_sites: tuple[str, ...] = ()
+    published_time: LogicalTime | None = None
+    """Some model in service has had the rows of each of `published_sites` in the snapshot of `published_time`."""
     sampling: Sampling | None = None
     verdict: ValidationResult | None = None
 
@@ -264,6 +271,12 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
     last_snapshot: str | None = None
     last_retrain_id: str | None = None
+    """Its retrain does not expire, because a later due time can name the same snapshot."""
+
+    @property
+    def is_stopped(self) -> bool:
+        """An operator has paused it, by the command or by disabled settings."""
+        return self.is_paused or (self.override is not None and not self.override.enabled)
 
 
 class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -282,6 +295,8 @@ class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Of the last *decision*: a revert, an override, a promotion, or a publication that needed a permission."""
     expired_cancellation_revision: int = 0
     """The highest `cancelled_revision` among its retrains that have expired."""
+    expired_cancellations: dict[str, int] = {}
+    """By id: the `cancelled_revision` of each publishing retrain that has expired while it was cancelled."""
     last_retrain_id: str = ""
     last_outcome: RetrainState | None = None
     """`last_retrain_id` and `last_outcome` are of the publishing retrain that finished last."""

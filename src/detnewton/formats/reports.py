@@ -198,6 +198,10 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     served_evaluation: ServedEvaluation | None = None
     reserved_features: list[str] | msgspec.UnsetType = msgspec.UNSET
     """The columns of the model in service that the retrain has omitted because they are reserved."""
+    logical_time: tuple[str, int] | msgspec.UnsetType | None = msgspec.UNSET
+    """In an entry: the scale and the value of the snapshot's time, if it has one. Release 0.5.0 does not state it."""
+    snapshot_pattern: str | msgspec.UnsetType = msgspec.UNSET
+    """Stated together with `logical_time`."""
 
 
 class WorkerState(enum.StrEnum):

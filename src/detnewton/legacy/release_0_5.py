@@ -5,14 +5,29 @@ from collections.abc import Iterator
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.draft import StateDraft
 from detnewton.control.labels import reserve_labels
-from detnewton.control.state import ClusterState
+from detnewton.control.site_rows import record_published_sites
+from detnewton.control.state import ClusterState, TrainingRequest
+from detnewton.formats.reports import RetrainState
 
 
 def upgrade_state(state: ClusterState, config: DeploymentConfig, now: float) -> ClusterState:
     """Return `state` itself if it has them all. Every term calls this, because a leader of 0.5.0 may precede it."""
     draft = StateDraft(state, config, now)
     reserve_labels(draft, _iterate_labels(state, config))
+    for retrain in (item for item in state.retrains.values() if _has_current_time(state, item.request)):
+        for attempt in filter(None, (retrain.result, retrain.attempt)):
+            if attempt.state is RetrainState.PUBLISHED and (files := attempt.files):
+                request = retrain.request
+                record_published_sites(draft, request.model, request.snapshot, files, files.suspended_sites)
     return draft.state
+
+
+def _has_current_time(state: ClusterState, request: TrainingRequest) -> bool:
+    """Of a name that has recurred, the time in service counts, or else the recorded one."""
+    model, snapshot = state.get_model(request.model), request.snapshot
+    if model.publication and model.publication.snapshot.name == snapshot.name:
+        return model.publication.snapshot == snapshot
+    return snapshot.name in model.snapshots and model.snapshots[snapshot.name].time == snapshot.time
 
 
 def _iterate_labels(state: ClusterState, config: DeploymentConfig) -> Iterator[str | None]:

@@ -1,13 +1,14 @@
 """Finds a retrain by any id that it has had: in the control state, or once it has expired, in the version log."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode, RoundOverview
 from detnewton.control.commands import TrainedVersion
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import mark_published
-from detnewton.control.state import Attempt, ClusterState, Origin, Retrain, SnapshotId, TrainingRequest
-from detnewton.formats.reports import RetrainState, RoundSummary
+from detnewton.control.state import Attempt, ClusterState, LogicalTime, Origin, Retrain, SnapshotId, TrainingRequest
+from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import TrainingSettings
 from detnewton.legacy.publications import get_stated_sampling
 from detnewton.nodes.coordinator.reporting.versions import read_trained_entry
@@ -78,7 +79,16 @@ async def read_trained_version(log: VersionLog, entry: Entry) -> TrainedVersion:
         label=model.label,
         coverage=model.coverage,
         sampling=get_stated_sampling(model, entry.format_version),
+        snapshot_id=_get_snapshot_id(model.snapshot, entry.outcome),
+        pattern=(entry.outcome and entry.outcome.snapshot_pattern) or "",
+        suspended_sites=tuple(model.suspended_sites or ()),
     )
+
+
+def _get_snapshot_id(name: str, outcome: Outcome | None) -> SnapshotId | None:
+    if outcome is None or outcome.logical_time is UNSET:
+        return None
+    return SnapshotId(name, LogicalTime(*outcome.logical_time) if outcome.logical_time else None)
 
 
 def summarize_round(summary: RoundSummary, committed_at: float) -> RoundOverview:
