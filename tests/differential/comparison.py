@@ -1,7 +1,7 @@
 """Runs the optimizer on one problem, and compares each hour with the plain solver."""
 
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import pairwise
 
 import numpy as np
@@ -15,6 +15,7 @@ from tests.differential.objective import Objective
 from tests.differential.plain_lasso import compute_lasso_gap
 from tests.differential.plain_newton import GAP_TOLERANCE, compute_gap, solve_newton
 from tests.differential.representability import check_representability
+from tests.differential.unselected_rows import UnselectedRowDriver
 from tests.optimizer.driver import Driver, Shard, describe_rounds
 from tests.optimizer.summarizing_workers import list_checks
 
@@ -37,9 +38,10 @@ class Comparison:
     delay_count: int = 0
 
 
-def compare_problem(problem, schedule="none", memory_share=None, **settings):
+def compare_problem(problem, schedule="none", memory_share=None, has_unselected_rows=False, **settings):
     """Yield a `Comparison` for each hour. Both solvers start from the last converged model."""
-    driver = Driver(memory_share=memory_share)
+    create_driver = partial(UnselectedRowDriver, problem.seed) if has_unselected_rows else Driver
+    driver = create_driver(memory_share=memory_share)
     for index, hour in enumerate(problem.hours):
         yield _compare_hour(driver, hour, schedule, problem.seed, f"seed {problem.seed}, hour {index}", settings)
 

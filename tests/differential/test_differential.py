@@ -53,6 +53,14 @@ def test_summaries_of_every_split_give_the_plain_solvers_optimum(seed):
         assert not comparison.violations, comparison.description
 
 
+@pytest.mark.parametrize("memory_share", [None, 0.4])
+@pytest.mark.parametrize("seed", range(len(TAGS)))
+def test_arbitrary_unselected_rows_do_not_change_the_optimum(seed, memory_share):
+    problem = generate_problem(seed, CANCELLING_TAGS)
+    for comparison in compare_problem(problem, memory_share=memory_share, has_unselected_rows=True):
+        assert set(comparison.violations) <= {"round_count"}, comparison.description
+
+
 LASSO_FAILURES = {
     0: "the optimum has terms of 2e10, which float64 scoring changes by 1e-7",
     7: "with an offset of 1.7e18, few roundings of the optimum score within 1e-8",

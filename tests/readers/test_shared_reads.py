@@ -3,6 +3,7 @@
 import dataclasses
 import gc
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -14,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache import scans as scans_module
 from detnewton.cache.pipeline import ColumnKey, SplitPipeline, SplitSource
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets.snapshots import find_files
@@ -157,8 +159,9 @@ def test_concurrent_models_share_one_read_and_one_copy_of_the_features(tmp_path,
     assert len({rows.stored for split in pipeline._splits for rows in split.cached.chunks.values()}) == len(sources)
 
 
-def test_late_models_read_only_the_columns_that_are_not_in_memory(tmp_path):
+def test_late_models_take_the_tiles_of_a_model_that_has_all_their_features(tmp_path):
     sources, pipeline = write_sources(tmp_path, [70_000, 30_000]), create_pipeline()
+    scan_together(pipeline, sources, {"wide": build_columns()})
     for slot in MODELS:
         scan_together(pipeline, sources, {slot: MODELS[slot]})
 
@@ -212,6 +215,62 @@ def test_unselected_rows_do_not_affect_a_model_that_shares_their_column(tmp_path
 
     check_results(pipeline, sources, models, results)
     assert (results["conversions"][-1][-1] == results["conversions"][-2][-1] == 0.1) == is_constant
+
+
+@pytest.mark.parametrize("unselected_value", [np.nan, 0.0, -1.0, 1e60])
+@pytest.mark.parametrize("selected_scale", [1e9, 1e-50])
+@pytest.mark.parametrize("order", ["alone", "together", "filtered first", "filtered last"])
+def test_every_model_gets_the_moments_of_its_own_rows(tmp_path, unselected_value, selected_scale, order):
+    """The expected moments come from the written arrays. The relative spread is 1e-11 at the larger scale."""
+
+    def replace_cells(columns):
+        spread = 0.01 if selected_scale > 1 else selected_scale
+        columns["x39"] = np.where(columns["label"], selected_scale + spread * columns["x39"], unselected_value)
+        written.update(columns)
+
+    written, pipeline = {}, create_pipeline()
+    sources = write_sources(tmp_path, [3000], edit_columns=replace_cells)
+    models = {"filtered": build_columns(NAMES[37:], label="conversion", where="label = 1")}
+    if order != "alone" and not np.isnan(unselected_value):
+        models["all"] = build_columns(NAMES[37:])
+    groups = [[slot] for slot in sorted(models, reverse=order == "filtered first")]
+
+    for group in [list(models)] if order == "together" else groups:
+        scans = start_scans(pipeline, sources, {slot: models[slot] for slot in group})
+        for slot, scan in zip(group, scans, strict=True):
+            (moments,) = [rows.moments for *_, rows in pipeline.read_scan(scan)]
+            values = written["x39"][written["label"] == 1] if slot == "filtered" else written["x39"]
+            assert moments.variances[-1] == pytest.approx((values - values.min()).var(), rel=1e-9, abs=0)
+            assert moments.maxima[-1] == pytest.approx(values.max(), rel=1e-14, abs=1e-14 * np.abs(values).max())
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_retrain_whose_pilot_never_starts_blocks_no_other(tmp_path, monkeypatch, is_closed):
+    monkeypatch.setattr(scans_module, "_PIN_SECONDS", 600 if is_closed else 0.1)
+    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.05)
+    sources, pipeline = write_sources(tmp_path, [8000] * 12), create_pipeline(6 * 10**6)
+    held, other = MODELS["clicks"], MODELS["germany"]
+    pipeline.open_slot("other", 0, ["hour"], None, lambda: None)
+    pipeline.allocate_splits({}, other, ["hour"], "other")
+    pipeline.open_slot("held", 1, ["hour"], held, lambda: None)
+    pipeline.set_policy(MemoryPolicy.HOLD, slot="held")
+    pipeline.allocate_splits(sources, held, ["hour"], "held")
+    wait_until(lambda: len(pipeline._loads) == 3 and all(load.needs_memory for load in pipeline._loads))
+    pipeline.allocate_splits(sources, other, ["hour"], "other")
+    scan = pipeline.start_scan(sources, slot="other")
+    if is_closed:
+        pipeline.close_slot("held")
+
+    row_counts = []
+    threading.Thread(
+        target=lambda: row_counts.extend(i[2].row_count for i in pipeline.read_scan(scan)), daemon=True
+    ).start()
+
+    wait_until(lambda: sum(row_counts) == 96_000, timeout_seconds=30)
+    pipeline.open_slot("held", 1, ["hour"], held, lambda: None)
+    pipeline.set_policy(MemoryPolicy.STREAM, slot="held")
+    pipeline.allocate_splits(sources, held, ["hour"], "held")
+    assert sum(item[2].row_count for item in pipeline.read_scan(pipeline.start_scan(sources, slot="held"))) == 96_000
 
 
 def test_cell_that_a_filter_has_hidden_is_invalid_for_a_late_model(tmp_path):

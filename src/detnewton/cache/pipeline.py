@@ -7,7 +7,6 @@ journal/decisions/split-cache.md. Concurrent retrains each have a slot, and one 
 split.
 """
 
-import copy
 import logging
 import math
 import threading
@@ -71,6 +70,7 @@ from detnewton.numerics.tile_memory import choose_page_size
 from detnewton.optimizer.summaries.anchor import Anchor
 from detnewton.readers.columns import get_role_columns
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, plan_requests
 from detnewton.readers.system_memory import is_memory_scarce
 
@@ -131,7 +131,7 @@ class _Load:
     """Reserved from its start to its end, unless it stalls in the checks that precede parsing."""
     has_passed_checks: bool
     loaded_sibling: CachedSplit | None
-    """It supplies the columns that it has."""
+    """It supplies the tiles."""
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
@@ -188,7 +188,7 @@ class SplitPipeline:
         self._splits: list[PipelineSplit] = []
         """Of all allocations."""
         self._owners: dict[CachedSplit, PipelineSplit] = {}
-        self._loads: dict[CachedSplit, _Load] = {}
+        self._loads: list[_Load] = []
         self._scans: set[Scan] = set()
         self._other_buffer_byte_count = 0
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
@@ -226,6 +226,9 @@ class SplitPipeline:
             allocation = self._get_allocation(slot)
             allocation.priority, allocation.snapshots, allocation.on_change = priority, snapshots, on_change
             allocation.is_open, allocation.columns, allocation.corrections = True, columns, ()
+            if allocation.is_suspended:
+                allocation.is_suspended = False
+                self._start_loads()
             return not allocation.is_released
 
     def close_slot(self, slot: str) -> None:
@@ -305,14 +308,14 @@ class SplitPipeline:
     def get_states(self, slot: str = "") -> dict[int, SplitState]:
         """Also start the loads that wait behind stalled ones, for which there is no event."""
         with self._condition:
-            if any(load.is_stalled and load.owner for load in self._loads.values()):
+            if any(load.is_stalled and load.owner for load in self._loads):
                 self._start_loads()
             return {index: split.get_state() for index, split in self._get_allocation(slot).splits.items()}
 
     def is_queued(self, slot: str) -> bool:
         """Return whether other slots' work is advancing, and no read that `slot` waits for has stalled."""
         with self._condition:
-            own, loads = self._get_allocation(slot), [load for load in self._loads.values() if load.owner]
+            own, loads = self._get_allocation(slot), [load for load in self._loads if load.owner]
             stalled = (cached for load in loads if load.is_stalled for cached in load.cached.siblings)
             if any(cached.slot == slot and cached in self._owners for cached in stalled):
                 return False
@@ -328,10 +331,17 @@ class SplitPipeline:
                 for cached in self._cache.find_splits(source)
             )
 
+    def is_loaded_by_other_slot(self, source: SplitSource, slot: str) -> bool:
+        """Return whether the split is allocated to another running retrain, and `slot` has none of its rows."""
+        with self._condition:
+            siblings = self._cache.find_splits(source)
+            is_allocated = any(self._owners[item].allocation.is_open for item in siblings if item in self._owners)
+            return is_allocated and all(item.slot != slot for item in siblings)
+
     def list_loading_sources(self) -> list[SplitSource]:
         """Return the sources whose first load is running or queued, or none while a load is stalled."""
         with self._condition:
-            if any(load.is_stalled and load.owner for load in self._loads.values()):
+            if any(load.is_stalled and load.owner for load in self._loads):
                 return []
             return [split.source for split in self._splits if not split.cached.summary and split.needs_load()]
 
@@ -500,7 +510,7 @@ class SplitPipeline:
 
         def is_filling() -> bool:
             splits = {split for split in scan.allocation.splits.values() if not split.source.is_speculative}
-            loads = (load for load in self._loads.values() if not splits.isdisjoint(load.list_owners()))
+            loads = (load for load in self._loads if not splits.isdisjoint(load.list_owners()))
             is_loading = not all(load.needs_memory or load.is_stalled for load in loads)
             return is_loading and self._estimate_row_bytes() > self._row_capacity
 
@@ -519,14 +529,14 @@ class SplitPipeline:
         for split, index in scan.ready:
             if split.taken_chunks or not split.needs_load():
                 return split, index
-        return scan.ready[0] if scan.ready and any(load.needs_memory for load in self._loads.values()) else None
+        return scan.ready[0] if scan.ready and any(load.needs_memory for load in self._loads) else None
 
     def _update_owners(self) -> None:
         allocations = [item for item in self._allocations.values() if item.is_open or item.splits]
         self._splits = [split for allocation in allocations for split in allocation.splits.values()]
         self._owners.clear()
         self._owners.update((split.cached, split) for split in sorted(self._splits, key=lambda s: -s.source.age))
-        expected = [cached for load in self._loads.values() if load.owner for cached in load.members]
+        expected = [cached for load in self._loads if load.owner for cached in load.members]
         self._cache.set_allocated([*self._owners, *expected], {name for item in allocations for name in item.snapshots})
 
     def _leave_scan(self, split: PipelineSplit) -> None:
@@ -553,13 +563,18 @@ class SplitPipeline:
     def _start_loads(self) -> None:
         """A load of a lower priority, or of a split that is no longer allocated, takes no other load's thread."""
         self._condition.notify_all()
-        for load in self._loads.values():
+        for load in self._loads:
             if load.parser_byte_count and not load.has_passed_checks and load.is_stalled:
                 self._cache.release_bytes(load.parser_byte_count)
                 load.parser_byte_count, load.has_released_parser_bytes = 0, True
+            if len(load.members) > 1 and load.is_stalled:  # The read that hangs may be of one member's column.
+                for member in load.members:
+                    member.loads_alone = True
+                load.members = []
+                self._update_owners()
         splits = () if self._is_starting_scans else filter(PipelineSplit.needs_load, self._splits)
         for split in sorted(splits, key=lambda split: split.priority):
-            if self._is_being_read(split.cached):
+            if split.allocation.is_suspended or self._is_being_read(split.cached):
                 continue
             loads = self._list_competing_loads(split)
             stalled_count = min(sum(load.is_stalled for load in loads), MAX_STALLED_READ_COUNT)
@@ -569,12 +584,12 @@ class SplitPipeline:
             parser_bytes = min(parser_bytes, int(PARSER_SHARE * self._count_usable_bytes(split)))
             parser_bytes = max(parser_bytes, split.cached.batch_byte_count or 0)
             # Buffers above the share leave no memory for a second set, whatever the priorities.
-            max_byte_count = max([parser_bytes, *(load.parser_byte_count for load in self._loads.values())])
+            max_byte_count = max([parser_bytes, *(load.parser_byte_count for load in self._loads)])
             is_exclusive = parser_bytes and max_byte_count > PARSER_SHARE * self._cache.memory_limit
-            reads = _list_reads(self._loads.values() if is_exclusive else loads)
+            reads = _list_reads(self._loads if is_exclusive else loads)
             if not has_parser_memory(parser_bytes, reads, self._cache.memory_limit):
                 return
-            self._loads[split.cached] = load = self._create_load(split, parser_bytes)
+            self._loads.append(load := self._create_load(split, parser_bytes))
             split.has_passed_checks = False
             if len(load.members) > len(load.list_owners()):
                 self._update_owners()
@@ -584,15 +599,20 @@ class SplitPipeline:
 
     def _is_being_read(self, cached: CachedSplit) -> bool:
         """A split also waits for another retrain's load of its rows, whose columns it then need not read."""
-        loads = (load for load in self._loads.values() if load.cached.siblings is cached.siblings)
-        return any(cached is load.cached or cached in load.members or load.list_owners() for load in loads)
+        loads = (load for load in self._loads if load.members and load.cached.siblings is cached.siblings)
+        return any(
+            cached in (load.cached, *load.members) or (load.owner and not (load.is_stalled or cached.loads_alone))
+            for load in loads
+        )
 
     def _create_load(self, split: PipelineSplit, parser_byte_count: int) -> _Load:
         source, first = split.source, split.cached
         siblings = {self._owners[cached].allocation: cached for cached in first.siblings if cached in self._owners}
         candidates = []
-        for allocation in self._allocations.values():
-            if allocation is split.allocation or not (self._has_matrix_memory(allocation) and allocation.columns):
+        for allocation in self._allocations.values() if first.may_share_load else ():
+            if allocation is split.allocation or allocation.is_suspended:
+                continue
+            if not (self._has_matrix_memory(allocation) and allocation.columns):
                 continue
             # A shared chunk's memory is free only once every member has summarized it.
             if split.allocation.get_anchor and allocation.priority < split.allocation.priority:
@@ -602,7 +622,7 @@ class SplitPipeline:
             elif is_needed := allocation.is_open and source.snapshot in allocation.snapshots and not first.summary:
                 expected = source._replace(
                     age=allocation.snapshots.index(source.snapshot),
-                    verification=copy.copy(source.verification),
+                    verification=None,
                     corrections=allocation.corrections,
                 )
                 cached = self._cache.get_split(expected, allocation.columns, allocation.slot)
@@ -622,7 +642,7 @@ class SplitPipeline:
         return columns is None or compute_required_memory_limit(columns) <= self.memory_limit
 
     def _list_competing_loads(self, split: PipelineSplit) -> list[_Load]:
-        return [load for load in self._loads.values() if (owner := load.owner) and owner.priority <= split.priority]
+        return [load for load in self._loads if (owner := load.owner) and owner.priority <= split.priority]
 
     def _choose_load_count(self, split: PipelineSplit) -> int:
         """Small remote loads overlap their latency, as far as their responses fit beside the rows."""
@@ -651,7 +671,8 @@ class SplitPipeline:
         is_decoding = False
         try:
             # A repeated read is compared with the content hashes of the verified chunks instead.
-            verification = next((member.verification for member in readers if not member.summary), None)
+            with self._condition:
+                verification = cached.verification if len(readers) == 1 and not cached.summary else None
             reader.source = reader.source._replace(verification=verification).start_reading()
             if not load.has_passed_checks:
                 self._check_files(load, source, parser_byte_count)
@@ -662,27 +683,27 @@ class SplitPipeline:
         except Exception as error:
             logger.debug("cannot load %s", source.files[0].path, exc_info=True)
             error.__context__ = error.__cause__ = None  # Tracebacks hold the chunk's arrays.
-            failure = LoadFailure(error.with_traceback(None), SplitSize())
-            if isinstance(reader, SharedReader) and isinstance(error, InputError):
-                failure = None
+            clear_footer_cache()
+            if isinstance(reader, SharedReader):  # The cause may be a column that only one member reads.
                 for member in load.members:
                     member.loads_alone, member.batch_byte_count = True, None
             elif is_decoding:
-                failure = LoadFailure(*source.attribute_failure(reader.explain_error(error), reader.measure_size()))
+                failure = _diagnose_failure(cached, reader, error.with_traceback(None))
+            else:
+                failure = LoadFailure(error.with_traceback(None), SplitSize())
         if cached.batch_byte_count:
             trim_heap()  # The last batch is freed after its last chunk.
         with self._condition:
-            del self._loads[cached]
+            self._loads.remove(load)
             self._cache.release_bytes(load.parser_byte_count)
             owners = load.list_owners()
-            failed = [owner for owner in owners if failure and _has_same_expectation(owner.source, source)]
-            for owner in failed:
-                owner.failure, owner.is_finished = failure, False
-            for owner in failed:
-                self._leave_scan(owner)
-                owner.cached.chunks.clear()
-                owner.allocation.on_change()
             for owner in owners:
+                if failure and _has_same_expectation(owner.source, source):
+                    owner.failure, owner.is_finished = failure, False
+                    self._leave_scan(owner)
+                    owner.cached.chunks.clear()
+                    self._cache.forget_split(owner.cached)  # Its hashes may be those of corrupt bytes.
+                    owner.allocation.on_change()
                 self._update_finished(owner)
             if len(readers) > max(len(owners), 1):
                 self._update_owners()
@@ -707,7 +728,7 @@ class SplitPipeline:
                 [item.key.columns for item in load.members],
                 load.get_owner().allocation.has_local_steps,
             )
-            has_many_stalls = sum(other.is_stalled for other in self._loads.values()) >= MAX_STALLED_READER_COUNT
+            has_many_stalls = sum(other.is_stalled for other in self._loads) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or (byte_count and cached.batch_byte_count is None):
             probe_first_reads(source, report_progress)
         inputs = [key.encoding.list_input_names() if key.encoding else list(key.feature_names) for key in keys]
@@ -744,8 +765,8 @@ class SplitPipeline:
 
     def _list_unprobed_reads(self) -> list[tuple[int, bool]]:
         """Return the reads for `needs_full_probe`. Chunks count as stalled, because they can fill the whole limit."""
-        reads = _list_reads(load for load in self._loads.values() if load.has_passed_checks)
-        chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads.values()) * self._needs_chunk_probes()
+        reads = _list_reads(load for load in self._loads if load.has_passed_checks)
+        chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads) * self._needs_chunk_probes()
         return [*reads, (self._other_buffer_byte_count + chunk_byte_count, True)]
 
     def _needs_probe(self, byte_count: int) -> bool:
@@ -754,7 +775,7 @@ class SplitPipeline:
 
     def _needs_chunk_probes(self) -> bool:
         """Summaries can make room for hung chunks, so their one read is not doubled by probes until a load has hung."""
-        return not self._has_anchor() or any(load.is_stalled for load in self._loads.values())
+        return not self._has_anchor() or any(load.is_stalled for load in self._loads)
 
     def _has_anchor(self) -> bool:
         return any(item.get_anchor and (item.is_open or item.splits) for item in self._allocations.values())
@@ -791,7 +812,7 @@ class SplitPipeline:
             for member in load.members:
                 if isinstance(reader, SharedReader) and readers[member] not in reader.members:
                     member.loads_alone = True
-                elif member.adopt_verification(reader.source.verification):  # Else a preload has been allocated.
+                elif not member.verification or member.verification.is_passed:  # Else a preload has been allocated.
                     self._finish_split(member, readers[member], chunk_count)
 
     def _finish_split(self, cached: CachedSplit, reader: SplitReader, chunk_count: int) -> None:
@@ -827,7 +848,7 @@ class SplitPipeline:
             while not has_memory(o for o in self._list_competing_loads(load.get_owner()) if not o.is_stalled):
                 self._condition.wait(_DEADLOCK_TIMEOUT_SECONDS)
             load.needs_memory, load.progress_time = False, time.monotonic()
-            if not has_memory(self._loads.values()):
+            if not has_memory(self._loads):
                 return
             load.retained_byte_count = byte_count
             self._cache.reserve_bytes(0, byte_count)
@@ -908,7 +929,7 @@ class SplitPipeline:
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
         def evict_to_fit() -> bool:
             has_memory = self._evict_to_fit(load, row_bytes, buffer_bytes)
-            if has_memory or not (load.retained_byte_count and any(other.is_stalled for other in self._loads.values())):
+            if has_memory or not (load.retained_byte_count and any(other.is_stalled for other in self._loads)):
                 return has_memory
             load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
             return evict_to_fit()
@@ -925,7 +946,7 @@ class SplitPipeline:
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
-        loading = [load.owner.source.split.byte_count for load in self._loads.values() if load.owner]
+        loading = [load.owner.source.split.byte_count for load in self._loads if load.owner]
         byte_share = split.source.split.byte_count / (sum(loading) or 1.0)
         fitting_count = max(self._cache.memory_limit // chunk_byte_count - 1, 1)
         thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
@@ -938,7 +959,7 @@ class SplitPipeline:
 
     def _count_bytes(self, splits: Iterable[PipelineSplit]) -> int:
         cached = {split.cached for split in splits}
-        loads = (load for load in self._loads.values() if not cached.isdisjoint(load.members))
+        loads = (load for load in self._loads if not cached.isdisjoint(load.members))
         return count_split_bytes(cached) + sum(load.reserved_byte_count for load in loads)
 
     def _count_usable_bytes(self, split: PipelineSplit) -> int:
@@ -950,9 +971,9 @@ class SplitPipeline:
 
     def _compute_capacity(self, buffer_bytes: int) -> int:
         """Return the memory for rows beside the reads' buffers and `buffer_bytes`."""
-        parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
-        parser_bytes += sum(other.retained_byte_count for other in self._loads.values())
-        parser_bytes += sum(other.buffer_byte_count for other in self._loads.values() if other.is_stalled)
+        parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads)
+        parser_bytes += sum(other.retained_byte_count for other in self._loads)
+        parser_bytes += sum(other.buffer_byte_count for other in self._loads if other.is_stalled)
         return min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
 
     def _estimate_row_bytes(self) -> float:
@@ -1009,7 +1030,7 @@ class SplitPipeline:
             if self._evict_chunks(splits, excess, lambda item: not (item.get_anchor or item.is_pinned), False) < excess:
                 continue
             is_waiting = self._wait_for_pinned(split.allocation) or any(map(self._has_unfinished_chunk, splits))
-            is_waiting |= any(other.reserved_byte_count and not other.is_stalled for other in self._loads.values())
+            is_waiting |= any(other.reserved_byte_count and not other.is_stalled for other in self._loads)
             if is_waiting or not compact_chunk(must_free=True):
                 return not (is_waiting or self._compactor.is_busy)
         return True
@@ -1034,7 +1055,7 @@ class SplitPipeline:
         if excess > 0 and not is_speculative:
             self._wait_for_pinned(own)
             if own.policy is MemoryPolicy.HOLD:
-                split.report_full_memory()
+                self._hold_split(split)
                 return False
         # A preload must not evict the summaries of older snapshots, which each stand for many times their size.
         if not split.scan and excess + self._cache.count_protected_bytes() * (own.policy is MemoryPolicy.STREAM) > 0:
@@ -1066,9 +1087,21 @@ class SplitPipeline:
             self._abandon_expected_splits()
         return self._cache.evict_to_fit(row_bytes + buffer_bytes)
 
+    def _hold_split(self, split: PipelineSplit) -> None:
+        """Report that memory is full. A load that waits for the pilot blocks other retrains, so the pin limits it."""
+        split.report_full_memory()
+        own = split.allocation
+        if any(
+            other.allocation is not own and other.allocation.is_open and other.needs_load() for other in self._splits
+        ):
+            own.report_full_memory()
+        if not own.is_pinned:
+            own.is_suspended = True
+            raise _LoadCancelledError
+
     def _abandon_expected_splits(self) -> None:
         """Make the chunks evictable that were loaded for retrains whose allocations lack them."""
-        for load in self._loads.values():
+        for load in self._loads:
             if (owners := load.list_owners()) and len(owners) < len(load.members):
                 load.members = [owner.cached for owner in owners]
                 self._update_owners()
@@ -1091,7 +1124,7 @@ class SplitPipeline:
         raise _LoadCancelledError
 
     def _has_unfinished_chunk(self, split: PipelineSplit) -> bool:
-        loads = (load for load in self._loads.values() if load.reserved_byte_count and split.cached in load.members)
+        loads = (load for load in self._loads if load.reserved_byte_count and split.cached in load.members)
         is_decoding = any(not load.is_stalled for load in loads)
         return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
 
@@ -1102,7 +1135,7 @@ class SplitPipeline:
             return False
         return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
             (load.owner and not load.owner.source.is_speculative) or load.progress_time > stall_time
-            for load in self._loads.values()
+            for load in self._loads
             if load.reserved_byte_count
         )
 
@@ -1140,6 +1173,18 @@ class SplitPipeline:
 
 def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
     return [(load.parser_byte_count, load.is_stalled) for load in loads]
+
+
+def _diagnose_failure(cached: CachedSplit, reader: SplitReader, error: Exception) -> LoadFailure | None:
+    """Return the failure of a load that served only `cached`, or None if its files must be read again to decide."""
+    source = reader.source
+    if cached.summary and isinstance(error, InputError):
+        error = DataUnavailableError(f"{error}; an earlier read of its rows succeeded")
+    if source.may_have_corrupt_response(error) and not cached.has_decoding_error:
+        cached.has_decoding_error = True
+        return None
+    source = source._replace(verification=cached.verification)
+    return LoadFailure(*source.attribute_failure(reader.explain_error(error), reader.measure_size()))
 
 
 def _has_same_expectation(first: SplitSource, second: SplitSource) -> bool:

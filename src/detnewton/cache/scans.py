@@ -83,10 +83,13 @@ class SlotAllocation:
     """Without it, no new summaries are made, and chunks are evicted instead."""
     has_scanned: bool = False
     """A scan has started under `policy`."""
+    is_suspended: bool = False
+    """Memory is full under `MemoryPolicy.HOLD`, and it is not pinned. It has no loads until its next request."""
     _pin_deadline: float = math.inf
 
     def set_policy(self, policy: MemoryPolicy, get_anchor: Callable[[], Anchor] | None) -> None:
         self.policy, self.get_anchor, self.has_scanned, self._pin_deadline = policy, get_anchor, False, math.inf
+        self.is_suspended = False
         for split in self.splits.values():
             split.needs_memory = False
             split.is_deferred &= get_anchor is None
@@ -98,7 +101,7 @@ class SlotAllocation:
             is_waiting = any(split.needs_memory or split.needs_load() for split in self.splits.values())
         else:
             is_waiting = self.policy is MemoryPolicy.RESUMMARIZE and not self.has_scanned and bool(self.splits)
-        return is_waiting and self.is_open and time.monotonic() < self._pin_deadline
+        return is_waiting and self.is_open and not self.is_suspended and time.monotonic() < self._pin_deadline
 
     def report_full_memory(self) -> None:
         """Call it while it is pinned and a load waits."""

@@ -18,12 +18,10 @@ def choose_members(
     """Return `first`, and those of `candidates` that its load can serve. They come with their retrains' priorities."""
     members, names = [first], set(first.key.columns.feature_names)
     own_count, layout = len(names), first.layout
-    for other_priority, cached in () if first.loads_alone else sorted(candidates, key=lambda item: -item[0]):
+    for other_priority, cached in sorted(candidates, key=lambda item: -item[0]) if first.may_share_load else ():
         union = names.union(cached.key.columns.feature_names)
-        if cached.loads_alone or not _reads_same_bytes(first, cached):
+        if not cached.may_share_load or not _has_same_dialect(first, cached):
             continue
-        if cached.verification and cached.chunk_summaries and not cached.summary:
-            continue  # Only its own verification has the hashes of the chunks that it has already loaded.
         if cached.layout is not layout:
             # The spans of a CSV or Arrow file depend on the columns that are read.
             may_adopt = not layout.plans or (is_splittable and len(union) <= _MAX_WIDENING_RATIO * layout.feature_count)
@@ -38,28 +36,23 @@ def choose_members(
 
 
 def find_loaded_sibling(members: list[CachedSplit]) -> CachedSplit | None:
-    """Return a verified split in memory whose tiles have columns that `members` need, and can take their others."""
+    """Return a split in memory whose tiles have every feature of `members`, and are verified for each of them."""
     first, names = members[0], {name for cached in members for name in cached.key.columns.feature_names}
-    digests, encoding = {_get_digest(cached) for cached in members}, get_dense_encoding(*first.key.columns[::2])
+    encoding = get_dense_encoding(*first.key.columns[::2])
 
-    def count_common_columns(cached: CachedSplit) -> int:
-        if not cached.has_every_row or not cached.chunks or not (stored := cached.chunks[0].stored):
-            return 0
-        is_compatible = _reads_same_bytes(first, cached) and digests == {_get_digest(cached)}
-        is_compatible &= all(item.layout is cached.layout or not item.chunk_summaries for item in members)
-        is_compatible &= len(names.union(stored.indexes)) <= _MAX_WIDENING_RATIO * cached.layout.feature_count
-        return len(names.intersection(stored.indexes)) * (is_compatible and stored.encoding == encoding)
+    def has_features(cached: CachedSplit) -> bool:
+        tiles = (rows.stored for rows in cached.chunks.values())
+        return (
+            bool(names and cached.chunks)
+            and all(item.layout is cached.layout or not item.chunk_summaries for item in members)
+            and all(map(cached.is_verified_for, members))
+            and all(stored and stored.encoding == encoding and names <= stored.indexes.keys() for stored in tiles)
+        )
 
-    counts = {} if first.loads_alone else {cached: count_common_columns(cached) for cached in first.siblings}
-    return max(filter(counts.get, counts), key=counts.__getitem__, default=None)
-
-
-def _get_digest(cached: CachedSplit) -> int | None:
-    return cached.verification.digest if cached.verification else None
+    siblings = (cached for cached in first.siblings if cached.has_every_row and _has_same_dialect(first, cached))
+    return None if first.loads_alone else next(filter(has_features, siblings), None)
 
 
-def _reads_same_bytes(first: CachedSplit, second: CachedSplit) -> bool:
-    """Return whether both parse the files alike, and expect the same content. A preload expects none yet."""
-    digests, settings = {_get_digest(first), _get_digest(second)}, [c.key.columns.settings for c in (first, second)]
-    has_same_dialect = all(getattr(settings[0], n) == getattr(settings[1], n) for n in CsvDialect.__struct_fields__)
-    return has_same_dialect and (len(digests) == 1 or (0 in digests and None not in digests))
+def _has_same_dialect(first: CachedSplit, second: CachedSplit) -> bool:
+    settings = [cached.key.columns.settings for cached in (first, second)]
+    return all(getattr(settings[0], name) == getattr(settings[1], name) for name in CsvDialect.__struct_fields__)

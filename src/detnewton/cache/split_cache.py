@@ -66,7 +66,10 @@ class CachedSplit:
     key: SplitKey
     snapshot: str
     verification: Verification | None = None
-    """It has hashed the bytes of every chunk, and has passed if `summary` is set."""
+    """It has hashed all bytes of the chunks, except tiles that passed for its digest in a sibling.
+
+    It has passed if `summary` is set.
+    """
     corrections: tuple[Correction, ...] = ()
     """Those that its chunks have. They also serve a source that needs none."""
     chunks: dict[int, SplitRows] = field(default_factory=dict)
@@ -89,6 +92,8 @@ class CachedSplit:
     """All in the cache that have its rows. They have the same list."""
     loads_alone: bool = False
     """A shared load has failed for it. Only a load of its own finds the cause, or shows that there is none."""
+    has_decoding_error: bool = False
+    """One read of its remote files could not be decoded. A second such read shows that they are invalid."""
 
     def is_valid_for(self, source: SplitSource) -> bool:
         old, new = self.verification, source.verification
@@ -101,13 +106,15 @@ class CachedSplit:
             self.verification.adopt_expectation(source.verification)
             self.summary = self.summary if self.verification.is_passed else None
 
-    def adopt_verification(self, verification: Verification | None) -> bool:
-        """Take over the result of the load that has read its chunks. Return whether that meets its own expectation."""
-        if (own := self.verification) and verification and own is not verification and not self.summary:
-            self.verification = copy.copy(verification)
-            if own.digest not in (0, verification.digest):
-                self.verification.adopt_expectation(own)
-        return self.verification is None or self.verification.is_passed
+    @property
+    def may_share_load(self) -> bool:
+        """Only its own load hashes bytes for `verification`. A repeated read is compared with `chunk_summaries`."""
+        return not self.loads_alone and (self.verification is None or self.summary is not None)
+
+    def is_verified_for(self, other: "CachedSplit") -> bool:
+        """Return whether its chunks have passed the comparison that `other` needs. A preload's is not known yet."""
+        own, expected = self.verification, other.verification
+        return expected is None or bool(own and own.is_passed and own.digest == expected.digest != 0)
 
     @property
     def path(self) -> str:
@@ -272,8 +279,6 @@ class SplitCache:
             self._counted_columns.add(stored)
             self.used_byte_count += stored.byte_count
             weakref.finalize(stored.block.tiles.base, self.release_bytes, stored.byte_count).atexit = False
-            for other in (item.chunks[index] for item in cached.siblings if index in item.chunks):
-                other.adopt_wider_columns(stored)
 
     def _release_summary(self, byte_count: int) -> None:
         with self.condition:

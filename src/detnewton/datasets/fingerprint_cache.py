@@ -92,6 +92,11 @@ class FingerprintCache:
         if added:
             self._on_idle()
 
+    def discard_result(self, request: FingerprintRequest) -> None:
+        """Make the next `compute_result` read the files again."""
+        with self._condition:
+            self._results.pop(request, None)
+
     def get_mismatch(self, file: DataFile) -> FingerprintRequest | None:
         return self._mismatches.get(file) if self._mismatches else None
 

@@ -274,14 +274,14 @@ class ChunkRoles:
 class ChunkLoader:
     """Decodes the features of a chunk."""
 
-    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory, tile_row_count: int = 0) -> None:
+    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory) -> None:
         """Without `roles`, the columns are for several models, so an invalid one is omitted and raises no error."""
         self._chunk, self._is_shared = chunk, roles is None
         self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
         if roles is None:
             zeros = np.zeros(self._row_count, bool)
             roles = RowRoles(zeros, ~zeros, zeros, zeros)
-        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory, tile_row_count)
+        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory)
         self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
         """Those that may not have the file's value in every row."""
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
@@ -313,6 +313,7 @@ class ChunkLoader:
         for segment in self._segments:
             segment.span.retain_rows(range(0))
         indexes = self._plan.indexes
+        self._private_columns.update(self.builder.list_private_columns())
         if self._private_columns:
             indexes = {name: index for name, index in indexes.items() if index not in self._private_columns}
         hashes, conventions = self.builder.get_column_hashes().copy(), self._chunk.collect_conventions()

@@ -56,9 +56,9 @@ class SharedReader(SplitReader):
             self._names[encoding].update(member.feature_names)
         self.feature_names = tuple(name for names in self._names.values() for name in names)
         for encoding, names in self._names.items():
-            if loaded := [item for item in self._loaded.values() if item.encoding == encoding]:
-                known_names = names.intersection(*(item.indexes for item in loaded))
-                names -= known_names if encoding is None or known_names == names else set()
+            loaded = [item for item in self._loaded.values() if item.encoding == encoding]
+            if loaded and all(names <= item.indexes.keys() for item in loaded):
+                names.clear()
         self._file_plans: dict[tuple[int, SplitReader], FilePlan] = {}
         self._feature_plans: dict[tuple[int, Encoding | None], ColumnPlan] = {}
         self._conventions: dict[tuple[int, SplitReader], set[Convention]] = defaultdict(set)
@@ -139,20 +139,16 @@ class SharedReader(SplitReader):
         thread_count: int,
         report_progress: Callable[[float], None],
     ) -> StoredColumns:
-        loaded = None
-        if any(encoding == loaded_encoding for loaded_encoding, *_ in self._loaded_chunks):
+        if not self._names[encoding] and any(encoding == other for other, *_ in self._loaded_chunks):
             if (encoding, chunk.first_row, chunk.row_count) not in self._loaded_chunks:
                 raise InputError("the chunks in memory have other boundaries")
             if (loaded := self._loaded.get(chunk.first_row)) is None:
                 raise ColumnsEvictedError
-            if not self._names[encoding]:
-                report_progress(1.0)
-                return loaded
+            report_progress(1.0)
+            return loaded
         segments = [replace(item, plan=self._feature_plans[item.file_index, encoding]) for item in chunk.segments]
         chunk = self._encode_chunk(replace(chunk, segments=segments), encoding)
-        loader = ChunkLoader(chunk, None, memory, loaded.block.tiles.shape[2] if loaded else 0)
-        stored = loader.load_columns(thread_count, report_progress, encoding)
-        return loaded.append_columns(stored, memory) if loaded else stored
+        return ChunkLoader(chunk, None, memory).load_columns(thread_count, report_progress, encoding)
 
     def _load_view(
         self,
@@ -174,9 +170,10 @@ class SharedReader(SplitReader):
             segment.span.retain_rows(range(0))
         block = stored.block.select_columns(columns).replace_roles(roles.arrays)
         is_rounded = any(item.kind is ConventionKind.ROUNDED_INTEGERS for item in chunk.collect_conventions())
-        if not is_precise_view(block) or (is_rounded and member.settings.row_filter):
+        rows = SplitRows([block], len(columns), stored)
+        if not is_precise_view(block, rows.moments) or (is_rounded and member.settings.row_filter):
             raise InputError("the other rows limit the precision of a feature")
-        return member.complete_rows(roles, SplitRows([block], len(columns), stored), stored.hashes[columns])
+        return member.complete_rows(roles, rows, stored.hashes[columns])
 
     def _adapt_segment(self, segment: Segment, member: SplitReader, stored: StoredColumns) -> Segment:
         """Return `segment` as `member` would have read it, with the conventions of only its own columns."""

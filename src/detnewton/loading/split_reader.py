@@ -121,6 +121,9 @@ class Verification(Protocol):
     def verify_reads(self, report_progress: Callable[[], None]) -> None:
         """Verify every byte that was read from those files. This reads the rest of the blocks that they belong to."""
 
+    def verify_failed_reads(self) -> None:
+        """Verify the files, and the bytes that were read from them before a decoding error."""
+
     def verify_whole_files(self) -> None:
         """Verify the files by a separate read, whose result is cached."""
 
@@ -160,12 +163,18 @@ class SplitSource(NamedTuple):
         if self.verification:
             self.verification.verify_whole_files()
 
+    def may_have_corrupt_response(self, error: Exception) -> bool:
+        """Return whether `error` may be due to an object store's response, so that a second read can succeed."""
+        return isinstance(error, InputError) and not self.files[0].is_local
+
     def attribute_failure(self, error: Exception, size: SplitSize) -> tuple[Exception, SplitSize]:
-        """Return `error` and `size`, unless they may be those of other files than the expected ones."""
+        """Return `error` and `size`, unless they may be those of other bytes than the expected ones."""
         if self.verification and not isinstance(error, InputError):
             return error, SplitSize()
         try:
-            self.verify_whole_files()
+            self.check_unchanged()
+            if self.verification:
+                self.verification.verify_failed_reads()
         except DetnewtonError as cause:
             return cause.with_traceback(None) if isinstance(error, InputError) else error, SplitSize()
         return error, size

@@ -52,3 +52,5 @@ class Statistic(enum.IntEnum):
     """The largest of any row, or NaN."""
     HASH_BITS = 8
     ERROR_COUNT = 9
+    IS_PRIVATE = 10
+    """1 if the shift or the unit has lost the value of a cell, so that no other model may use the column."""

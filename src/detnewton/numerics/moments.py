@@ -27,16 +27,20 @@ def find_two_valued_columns(moments: ColumnMoments) -> np.ndarray:
 
 def combine_moments(parts: list[ColumnMoments], feature_count: int) -> ColumnMoments:
     """Return the moments of the union of `parts`. A constant column has its value as mean and variance 0, exactly."""
-    parts = [part for part in parts if part.weight_sum > 0]
-    if not parts:
-        return ColumnMoments(0.0, 0.0, 0.0, *np.zeros((5, feature_count)))
     scalars = [(part.weight_sum, part.click_weight_sum, part.offset_mean) for part in parts]
     vectors = [(part.means, part.variances, part.click_means, part.minima, part.maxima) for part in parts]
-    return combine_stacked_moments(np.array(scalars, float), np.array(vectors, float))
+    count = len(parts)
+    return combine_stacked_moments(
+        np.array(scalars, float).reshape(count, 3), np.array(vectors, float).reshape(count, 5, feature_count)
+    )
 
 
 def combine_stacked_moments(scalars: np.ndarray, vectors: np.ndarray) -> ColumnMoments:
-    """The arrays hold the fields of parts of positive weight: (part_count, 3) and (part_count, 5, feature_count)."""
+    """The arrays hold the fields of the parts: (part_count, 3) and (part_count, 5, feature_count)."""
+    if not (has_weight := scalars[:, 0] > 0).any():
+        return ColumnMoments(0.0, 0.0, 0.0, *np.zeros(vectors.shape[1:]))
+    if not has_weight.all():
+        scalars, vectors = scalars[has_weight], vectors[has_weight]
     weights, click_weights, offset_means = scalars.T
     part_means, part_variances, part_click_means, part_minima, part_maxima = vectors.swapaxes(0, 1)
     minima, maxima = part_minima.min(axis=0), part_maxima.max(axis=0)

@@ -215,17 +215,9 @@ class RowBlock:
 class RowBlockBuilder:
     """Fills a non-empty block with a few columns at a time. Different threads may store different columns."""
 
-    def __init__(
-        self,
-        first_row: int,
-        feature_count: int,
-        roles: RowRoles,
-        memory: TileMemory,
-        tile_row_count: int = 0,
-    ) -> None:
-        """`tile_row_count` is chosen for the L2 cache by default."""
+    def __init__(self, first_row: int, feature_count: int, roles: RowRoles, memory: TileMemory) -> None:
         labels, empty = roles.labels, np.zeros(0, np.int64)
-        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count, tile_row_count))
+        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count))
         self._block = RowBlock(
             first_row=first_row,
             row_count=len(labels),
@@ -298,6 +290,10 @@ class RowBlockBuilder:
         block = replace(self._block, error_columns=np.array(columns, np.int64), error_positions=np.arange(len(columns)))
         return replace(block, error_tiles=error_tiles, shifts=shifts, units=units)
 
+    def list_private_columns(self) -> list[int]:
+        """Return the columns whose stored cells may be wrong for a model with other weights."""
+        return list(map(int, np.flatnonzero(self._statistics[:, Statistic.IS_PRIVATE])))
+
     def get_column_hashes(self) -> np.ndarray:
         """Return `hash_values` of each stored column."""
         return self._statistics[:, Statistic.HASH_BITS].view(np.uint64)
@@ -334,10 +330,10 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
     return np.uint64(statistics.view(np.uint64)[Statistic.HASH_BITS])
 
 
-def _choose_tile_shape(row_count: int, feature_count: int, tile_row_count: int) -> tuple[int, int, int]:
-    """Return the shape of tiles of which two fit the L2 cache, unless `tile_row_count` is positive."""
+def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
+    """Return the shape of tiles of which two fit the L2 cache."""
     column_count = round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
-    tile_row_count = tile_row_count or min(
+    tile_row_count = min(
         round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
         round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,

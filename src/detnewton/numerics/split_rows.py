@@ -6,7 +6,6 @@ data. Threads process whole slices and the results are added in order, so they d
 
 import copy
 import math
-from dataclasses import replace
 from functools import cache, cached_property
 from typing import NamedTuple
 
@@ -129,20 +128,6 @@ class SplitRows:
         clone = copy.copy(self)
         clone.slices = list(map(copy.copy, self.slices))
         return clone
-
-    def adopt_wider_columns(self, stored: StoredColumns) -> None:
-        """Move to the tiles of `stored` if they extend its own. Threads that evaluate it get equal cells from both."""
-
-        def move_block(block: RowBlock) -> RowBlock:
-            start = (block.first_row - stored.block.first_row) // block.tiles.shape[2]
-            tiles = slice(start, start + len(block.tiles))
-            return replace(block, tiles=stored.block.tiles[tiles], error_tiles=stored.block.error_tiles[tiles])
-
-        if self.stored and stored.narrower and stored.narrower() is self.stored:
-            self.byte_count, self.stored = self.own_byte_count + stored.byte_count, stored
-            self._blocks = list(map(move_block, self._blocks))
-            for part in self.slices:
-                part.block = move_block(part.block)
 
     @property
     def stored_row_count(self) -> int:

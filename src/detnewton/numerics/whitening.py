@@ -1,5 +1,6 @@
 """A block's rows in coordinates in which a Hessian is the identity: their leverages, and their outer products."""
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -37,6 +38,8 @@ class Whitening(NamedTuple):
         roots[roots < 1e-15] = 0  # Their products would be subnormal in float32.
         for group, tiles in self._whiten_tiles(block):
             tiles *= roots[group].astype(tiles.dtype)
+            if not math.isfinite(tiles.sum()):  # A row of factor 0 may have overflowed.
+                np.copyto(tiles, 0, where=roots[group] == 0)
             total += (tiles @ tiles.transpose(0, 2, 1)).sum(axis=0, dtype=np.float64)
         return np.asarray(unit * total)
 

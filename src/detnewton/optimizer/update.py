@@ -169,6 +169,7 @@ class _RoundUpdate:
         """Only the verdict leaves this round, so that later points do not depend on the check samples either."""
         (point,) = self._state.points
         gap_bound = convergence.bound_sampled_gap(self._model, point, self._responses) + self._bound_worst_case(point)
+        gap_bound += self._bound_underflow_gap(point)
         reason = f"the check samples bound the gap only by {gap_bound:.2g}"
         if gap_bound <= GAP_TOLERANCE:
             class_fields = self._responses.stack_curvatures()[:, len(CurvatureField) + len(SamplingField) :]
@@ -189,6 +190,10 @@ class _RoundUpdate:
             gap_bound = math.inf if self._is_approximate else convergence.bound_gap(self._model, point)
             if gap_bound > GAP_TOLERANCE:
                 continue
+            if (underflow_gap := self._bound_underflow_gap(point)) > GAP_TOLERANCE / 2:
+                self._update_state(max_length=0.0)
+                continue
+            gap_bound += underflow_gap
             scoring_error = point.scoring_error
             if scoring_error is msgspec.UNSET:
                 scoring_error = self._bound_worst_case(point)
@@ -202,6 +207,9 @@ class _RoundUpdate:
 
     def _bound_worst_case(self, point: Point) -> float:
         return bound_worst_case(point.coefficients, self._moments, self._state.settings.offset is not None)
+
+    def _bound_underflow_gap(self, point: Point) -> float:
+        return precision.bound_underflow_gap(self._model, self._moments, self._compute_objective(point))
 
     def _sum_objective(self, point: Point) -> float:
         return float(self._compute_objective(point) * missing_splits.sum_terms(point)[Term.WEIGHT])

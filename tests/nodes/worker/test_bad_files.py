@@ -239,7 +239,7 @@ def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
     scan = pipeline.start_scan([1])
 
-    assert [load.owner.index for load in pipeline._loads.values()] == [0]
+    assert [load.owner.index for load in pipeline._loads] == [0]
     gate.set()
     assert sum(rows.row_count for _, _, rows in pipeline.read_scan(scan)) == 100_000
 

@@ -78,7 +78,7 @@ def test_loads_that_resume_at_once_return_to_the_queue(tmp_path, monkeypatch, re
     monkeypatch.setattr(SplitReader, "load_chunk", load_after_release)
     monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 1000)
     with pipeline._condition:
-        for load in pipeline._loads.values():
+        for load in pipeline._loads:
             load.progress_time -= 2000
     try:
         for gate in gates[50:]:

@@ -122,6 +122,8 @@ class SplitHost:
             AllocatedSplit(split, age, is_speculative=False) for age, group in enumerate(groups) for split in group
         ]
         sources = dict(enumerate(map(self._build_preload_source, splits), -len(splits)))
+        # A preload shares no tiles. Once the leader allocates the split, it can take those of the other retrain.
+        sources = {i: s for i, s in sources.items() if not self._pipeline.is_loaded_by_other_slot(s, self._slot)}
         self._allocate_splits(sources, _plan_columns(names, settings))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}

@@ -31,6 +31,7 @@ from detnewton.nodes.worker.failures import describe_failure
 from detnewton.objective.profile import SplitProfile, merge_profiles, truncate_profile
 from detnewton.optimizer.task import Contribution
 from detnewton.readers.columns import select_categorical
+from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.training.scheduler.messages import SplitFailure
 
 MAX_PROFILE_BYTES = 16 << 20
@@ -117,6 +118,7 @@ class Profiler:
         except ScanAbortedError:
             pass
         except Exception as error:
+            clear_footer_cache()
             job.failure = describe_failure(error, SplitSize())
         finally:
             with self._job_condition:
@@ -188,7 +190,7 @@ class _ProfileJob:
         self.profile: SplitProfile | None = None
         self.failure: SplitFailure | None = None
         self.completed_share = 0.0
-        self.is_running = False
+        self.is_running = self._has_decoding_error = False
         self.is_needed: Callable[[], bool] = lambda: False
         self.progress_time: float | None = None
         """None unless it is reading."""
@@ -220,6 +222,10 @@ class _ProfileJob:
             except ScanAbortedError:
                 return
             except Exception as error:
+                clear_footer_cache()
+                if source.may_have_corrupt_response(error) and not self._has_decoding_error:
+                    self._has_decoding_error = True
+                    return  # `Profiler._run_jobs` starts it again.
                 cause = explain_error(error, file, settings, split, names) if isinstance(error, InputError) else error
                 size = SplitSize() if whole.packed_files else measure_split(file, split, settings)
                 self.failure = describe_failure(*self.source.attribute_failure(cause, size))

@@ -20,6 +20,7 @@ from detnewton.loading.split_reader import SplitSource
 from detnewton.nodes.worker.failures import InvalidShardError
 from detnewton.nodes.worker.fingerprints import build_shard_request
 from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.page_hashes import PageHashes
 
 _MISMATCH_MESSAGE = "has changed: it differs from the manifest's fingerprint"
@@ -72,13 +73,14 @@ class SplitVerification:
         if not (digest := self.digest):
             self._finish_preload(report_progress)
         elif not (is_matching := self._compare_reads(report_progress)):
-            self.verify_whole_files()
-            if is_matching is not None:
-                cause = (
-                    "the bytes that were decoded differ from its fingerprint or block list, but a second read matches"
-                )
-                raise DataUnavailableError(f"{self._describe_files()}: {cause}")
+            self._verify_by_second_read(is_matching, report_progress)
         self._passed_digest, self._page_hashes = digest, [] if digest else self._page_hashes
+
+    def verify_failed_reads(self) -> None:
+        if self.digest and self._page_hashes:
+            self._verify_by_second_read(self._compare_reads(lambda: None), lambda: None)
+        else:
+            self.verify_whole_files()
 
     def verify_whole_files(self) -> None:
         if not self.digest:
@@ -106,6 +108,33 @@ class SplitVerification:
                 )
             raise InputError(f"file {min(mismatches)} {_MISMATCH_MESSAGE}")
 
+    def _verify_by_second_read(self, is_matching: bool | None, report_progress: Callable[[], None]) -> None:
+        """`is_matching` is the result of `_compare_reads`. If it is None, the second read's blocks decide."""
+        if is_matching is False:
+            clear_footer_cache()  # The second read would otherwise repeat a corrupt response.
+        self.verify_whole_files()
+        if is_matching is None:
+            results = (self._compare_second_read(index, report_progress) for index in range(len(self._page_hashes)))
+            is_matching = False not in results
+        if not is_matching:
+            cause = "the bytes that were decoded differ from its fingerprint or block list, but a second read matches"
+            raise DataUnavailableError(f"{self._describe_files()}: {cause}")
+
+    def _compare_second_read(self, index: int, report_progress: Callable[[], None]) -> bool | None:
+        """Return None if `verify_whole_files` has not hashed every page of the file."""
+        file, expected, has_fingerprints = (
+            self._source.files[index],
+            self._list_fingerprints()[index],
+            self._has_fingerprints(),
+        )
+        if has_fingerprints and (not expected or expected.startswith((SAMPLED_PREFIX, SHARD_PREFIX))):
+            return None
+        result = self._require_result(
+            FingerprintRequest((file,), is_sequential=not has_fingerprints or is_sequential(expected))
+        )
+        blocks = list(parse_blocks(result.block_list)) or [_build_whole_block(file.size, result.fingerprint)]
+        return self._compare_blocks(index, blocks, report_progress)
+
     def _describe_files(self) -> str:
         path, other_count = self._source.files[0].path, len(self._source.files) - 1
         return f"file {path}" + f" (or one of the {other_count} files packed with it)" * (other_count > 0)
@@ -123,7 +152,7 @@ class SplitVerification:
         fingerprint, _, block_list = entry.fingerprint.partition(" ")
         if block_list or self._source.split.part_count > 1 or not fingerprint.startswith(PAGED_PREFIX):
             return list(parse_blocks(block_list))
-        return [HashBlock(find_hash_pages(0, entry.byte_count), fingerprint.rpartition(":")[2])]
+        return [_build_whole_block(entry.byte_count, fingerprint)]
 
     def _compare_reads(self, report_progress: Callable[[], None] | None) -> bool | None:
         """Return None if the blocks cannot decide. Without `report_progress`, nothing more is read."""
@@ -134,18 +163,22 @@ class SplitVerification:
             fingerprints = map(PageHashes.compute_fingerprint, self._page_hashes)
             return (is_complete and combine_fingerprints(fingerprints) == self.digest) or None
         indices = (index for index, fingerprint in enumerate(self._list_fingerprints()) if fingerprint)
-        results = [self._compare_blocks(index, report_progress) for index in indices]
+        results = [self._compare_blocks(index, self._list_blocks(index), report_progress) for index in indices]
         return False if False in results else all(results) or None
 
-    def _compare_blocks(self, index: int, report_progress: Callable[[], None] | None) -> bool | None:
+    def _compare_blocks(
+        self, index: int, blocks: list[HashBlock], report_progress: Callable[[], None] | None
+    ) -> bool | None:
         hashes = self._page_hashes[index]
-        if not (blocks := hashes.find_used_blocks(self._list_blocks(index))):
+        if not (used_blocks := hashes.find_used_blocks(blocks)):
             return None
         if report_progress:
-            self._read_pages(index, [block.pages for block in blocks], report_progress)
-        elif hashes.list_missing_ranges(block.pages for block in blocks):
+            self._read_pages(index, [block.pages for block in used_blocks], report_progress)
+        elif hashes.list_missing_ranges(block.pages for block in used_blocks):
             return None
-        return not hashes.has_conflict and all(hashes.compute_hash(pages) == expected for pages, expected in blocks)
+        return not hashes.has_conflict and all(
+            hashes.compute_hash(pages) == expected for pages, expected in used_blocks
+        )
 
     def _finish_preload(self, report_progress: Callable[[], None]) -> None:
         is_whole = self._needs_whole_files and self._source.split.part_count == 1
@@ -165,6 +198,11 @@ class SplitVerification:
             request = FingerprintRequest((file,), sampled_label=self._label)
             return None if has_same_samples(self._require_result(request).fingerprint, expected) else request
         result = self._require_result(request := FingerprintRequest((file,), is_sequential=is_sequential(expected)))
+        is_confirmed = file.is_local or self._cache.get_mismatch(file) == request
+        if expected not in (result.fingerprint, result.sequential_fingerprint) and not is_confirmed:
+            clear_footer_cache()
+            self._cache.discard_result(request)  # One of the store's responses may have been corrupt.
+            result = self._require_result(request)
         return None if expected in (result.fingerprint, result.sequential_fingerprint) else request
 
     def _verify_shard(self, fingerprint: str) -> None:
@@ -185,3 +223,7 @@ class SplitVerification:
         if not (result := self._cache.compute_result(request)).fingerprint:
             raise DataUnavailableError(result.error)
         return result
+
+
+def _build_whole_block(byte_count: int, paged_fingerprint: str) -> HashBlock:
+    return HashBlock(find_hash_pages(0, byte_count), paged_fingerprint.rpartition(":")[2])

@@ -12,6 +12,7 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Stat
 
 _MAX_INT64 = 2**63 - 1
 _FLOAT32_MAX_INTEGER = 2.0**24
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
 _PREFETCH_COLUMN_COUNT = 4
 _NO_SUMS = 0.0, 0.0, np.float32(np.inf), np.float32(-np.inf), np.uint64(0)
 
@@ -34,7 +35,7 @@ def store_columns(
 
     Each row of `sources` has the address of the values, their item size, and the column; only those of `prototype`'s
     type are stored. `bounds` has the index of the first row in its file, and the row count. `weights` has one entry if
-    all are equal and positive.
+    all are equal and positive. Only the rows of positive weight choose a column's shift and unit.
     `errors[k]` receives the rounding errors of source `k`, unless it cannot have any.
     `scratch` is at least as long as `sample_rows` and as a column of a tile.
     """
@@ -57,7 +58,7 @@ def _store_column(
     outputs: tuple[np.ndarray, ...],
 ) -> None:
     (sample_rows, click_rows, click_weights, weights, scratch), (errors, statistics) = rows, outputs
-    shift = _choose_shift(values, sample_rows, scratch)
+    shift = _choose_shift(values, weights, sample_rows, scratch)
     row_count = tiles.shape[2]
     sums, copied_count = _NO_SUMS, len(values) // row_count if values.itemsize == 4 and shift == 0 else 0
     if copied_count:
@@ -65,22 +66,26 @@ def _store_column(
         sums = copy_and_summarize(source, target, tiles.strides[0], copied_count, row_count, first_row)
     start = copied_count * row_count
     _summarize_values(values[start:], shift, first_row + start, sums, statistics)
+    lowest, highest = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
+    statistics[Statistic.MAGNITUDE.value] = abs(lowest) if abs(lowest) > highest or lowest != lowest else abs(highest)
+    if len(weights) > 1:
+        _summarize_weighted_values(values, shift, weights, statistics)
     minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
+    if minimum > maximum:  # No row has weight.
+        minimum, maximum = lowest, highest
     # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
     origin = min(max(0.0, minimum), maximum)
     if shift == 0 and values.itemsize > 4 and (abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin):
         shift = origin
-        _summarize_values(values, shift, first_row, _NO_SUMS, statistics)
+        if len(weights) > 1:
+            _summarize_weighted_values(values, shift, weights, statistics)
+        else:
+            _summarize_values(values, shift, first_row, _NO_SUMS, statistics)
     statistics[Statistic.SHIFT.value] = shift
-    statistics[Statistic.MAGNITUDE.value] = (
-        abs(minimum) if abs(minimum) > maximum or minimum != minimum else abs(maximum)
-    )
     statistics[Statistic.UNIT.value] = unit = _choose_unit(max(maximum - shift, shift - minimum))
     if len(weights) == 1:
         statistics[Statistic.TOTAL.value] *= weights[0]
         statistics[Statistic.SQUARE_TOTAL.value] *= weights[0]
-    else:
-        _summarize_weighted_values(values, shift, weights, statistics)
     click_total = 0.0
     for k in range(len(click_rows)):
         row = np.uint64(click_rows[k])
@@ -88,17 +93,21 @@ def _store_column(
     statistics[Statistic.CLICK_TOTAL.value] = click_total
     buffer = carray(cast_address(scratch.ctypes.data), row_count, np.float32)
     _write_tiles(values, shift, 1 / unit, buffer, tiles, column, copied_count if unit == 1 else 0)
-    error_count = 0
+    error_count = underflow_count = 0
     if values.itemsize > 4 or shift != 0:
         for i in range(len(values)):
-            exact = (values[i] - shift) * (1 / unit)
+            exact = _scale_value(values[i], shift, 1 / unit)
             errors[i] = exact - np.float32(exact)
             error_count += errors[i] != 0
+            underflow_count += (np.float32(exact) == 0) & (values[i] != shift)
     statistics[Statistic.ERROR_COUNT.value] = error_count
+    is_clipped = max(highest - shift, shift - lowest) > _FLOAT32_MAX * unit
+    has_small_values = abs(shift) > 16 * abs(min(max(0.0, lowest), highest)) + (maximum - minimum)
+    statistics[Statistic.IS_PRIVATE.value] = is_clipped or has_small_values or underflow_count > 0
 
 
 @compile_kernel()
-def _choose_shift(values: np.ndarray, sample_rows: np.ndarray, sample: np.ndarray) -> float:
+def _choose_shift(values: np.ndarray, weights: np.ndarray, sample_rows: np.ndarray, sample: np.ndarray) -> float:
     """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact.
 
     Subtracting it from a far smaller value would round that value away, so such a column is not shifted.
@@ -116,7 +125,7 @@ def _choose_shift(values: np.ndarray, sample_rows: np.ndarray, sample: np.ndarra
         return 0.0
     small_count = 0
     for i in range(len(values)):
-        small_count += abs(values[i]) < abs(median) / 16
+        small_count += (abs(values[i]) < abs(median) / 16) & (len(weights) == 1 or weights[i] > 0)
     return 0.0 if small_count else median
 
 
@@ -255,12 +264,18 @@ def _write_tiles(
         if values.itemsize > 4 or shift != 0 or multiplier != 1 or count < row_count:
             source = np.int64(buffer.ctypes.data)
             for i in range(count):
-                buffer[i] = (values[np.uint64(t * row_count + i)] - shift) * multiplier
+                buffer[i] = _scale_value(values[np.uint64(t * row_count + i)], shift, multiplier)
             for i in range(count, row_count):
                 buffer[np.uint64(i)] = 0
         target = np.int64(tiles.ctypes.data) + 4 * (t * tiles.shape[1] + column) * row_count
         for line in range(4 * row_count // CACHE_LINE_BYTES):
             copy_line_uncached(source + line * CACHE_LINE_BYTES, target + line * CACHE_LINE_BYTES)
+
+
+@compile_kernel()
+def _scale_value(value: float, shift: float, multiplier: float) -> float:
+    """Only a row of weight 0 can exceed float32's range. It stays finite, so that its product with that weight is 0."""
+    return min(max((value - shift) * multiplier, -_FLOAT32_MAX), _FLOAT32_MAX)
 
 
 @compile_kernel()

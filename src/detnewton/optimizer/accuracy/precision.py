@@ -15,6 +15,7 @@ _MAX_INFLATION = 3e4
 _MAX_DIAGONAL_RATIO = 1e15
 _CELL_ROUNDING = 2.0**-49
 """Cells are stored with 48 bits."""
+_MIN_FLOAT32 = 2.0**-149
 
 
 def is_ill_conditioned(model: CurvatureModel) -> bool:
@@ -92,6 +93,17 @@ def _find_null_directions(model: CurvatureModel, whitening: np.ndarray, errors: 
     )  # Other columns only correlate with the error by chance.
     norms, axes = np.linalg.eigh(directions * errors @ directions.T)
     return np.asarray((axes[:, norms > 0.5] / np.sqrt(norms[norms > 0.5])).T @ directions)
+
+
+def bound_underflow_gap(model: CurvatureModel, moments: ColumnMoments, objective: float) -> float:
+    """Return the relative gap that the cells can hide which float32 underflows beside their column's extremes.
+
+    `_choose_unit` sets their resolution. The gradient's error is at most that times the mean residual, which is at most
+    about the `objective`.
+    """
+    ranges = moments.maxima - moments.minima
+    resolutions = np.clip(_MIN_FLOAT32, ranges * _MIN_FLOAT32 / 2.0**31, ranges * _MIN_FLOAT32 / 1e-10)
+    return float(objective * np.square(resolutions @ np.sqrt(model.compute_variances()[:-1])))
 
 
 def find_extreme_column(model: CurvatureModel, moments: ColumnMoments) -> int:

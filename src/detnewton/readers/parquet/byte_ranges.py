@@ -56,6 +56,11 @@ def read_tail(file: DataFile) -> bytes:
     return tail
 
 
+def clear_footer_cache() -> None:
+    """Call it after a failed read, whose cause may be a corrupt response for a footer."""
+    _read_footer.cache_clear()
+
+
 def measure_footer(file: DataFile, tail: bytes) -> int:
     """Return the size of the footer with its trailer, or only that of the trailer if it is invalid."""
     footer_size = int.from_bytes(tail[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
