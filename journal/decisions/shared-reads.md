@@ -39,3 +39,25 @@ so that model ran at the pace of all eight. A load that makes summaries now serv
 | Eight, the first reading by itself. Chosen | 19.1 | 76.9 | 4.35 |
 
 The cold hour was alike. The further read costs the others no time here, because their summaries bound it. Equal priorities still share one read.
+
+## Verified files
+
+A load that must be verified [serves one model](../bugs/copies/shared-load-failure-misses-a-member.md), and tiles are [never widened](../bugs/copies/rejected-columns-stay-in-shared-tiles.md).
+Further models take the verified tiles, and read the blocks of up to 4 MiB around their labels and filters. Those blocks are most of the extra reads (inferred).
+
+`benchmarks.many_models` on local files, with a manifest written first, and with `--data-directory` added to the workers for the copies. Two workers and a replica shared three cores
+of a machine with a load average near 45. One warm hour each, as reads and seconds:
+
+| Data | Storage | Models | 3fc2f09b | Now |
+|---|---|---|---|---|
+| 400,000 x 400, 4 files | No verification | 1 | 1.01, 3.0 | 1.01, 3.2 |
+| | | 8 | 1.08, 10.6 | 1.05, 11.3 |
+| | Manifest | 1 | 1.02, 3.2 | 1.02, 3.1 |
+| | | 8 | 1.49, 10.7 | 2.99, 11.9 |
+| | Copies | 1 | 1.01, 3.3 | 1.02, 2.9 |
+| | | 8 | 1.29, 11.7 | 3.40, 11.4 |
+| 600,000 x 100, 24 files | No verification | 8 | 1.03, 3.3 | 1.38, 3.1 |
+| | Manifest | 8 | 2.09, 3.1 | 6.26, 3.8 |
+| | Copies | 8 | 1.63, 3.7 | 6.32, 3.8 |
+
+The first model has every feature here. If none has, or if the rows exceed memory, each model of verified files reads all its columns itself. That was not measured.

@@ -269,7 +269,7 @@ class SplitPipeline:
             allocation.has_local_steps, allocation.expected_byte_count = has_local_steps, expected_byte_count
             if columns.encoding or not columns.settings.needs_encoding:  # Otherwise they are being profiled.
                 allocation.columns = columns
-            allocation.is_released = False
+            allocation.is_released = allocation.is_suspended = False
             self._release_outdated_splits(allocation)
             self._cache.set_window(slot, columns.settings, frozenset(snapshots))
             for index, source in sources.items():
@@ -1097,6 +1097,9 @@ class SplitPipeline:
             own.report_full_memory()
         if not own.is_pinned:
             own.is_suspended = True
+            for other in own.splits.values():  # The leader must learn of it, whichever splits it has requested.
+                if other.needs_load() and not other.source.is_speculative:
+                    other.report_full_memory()
             raise _LoadCancelledError
 
     def _abandon_expected_splits(self) -> None:

@@ -84,7 +84,7 @@ class SlotAllocation:
     has_scanned: bool = False
     """A scan has started under `policy`."""
     is_suspended: bool = False
-    """Memory is full under `MemoryPolicy.HOLD`, and it is not pinned. It has no loads until its next request."""
+    """Memory is full under `MemoryPolicy.HOLD`, and it is not pinned. It has no loads until the leader replies."""
     _pin_deadline: float = math.inf
 
     def set_policy(self, policy: MemoryPolicy, get_anchor: Callable[[], Anchor] | None) -> None:

@@ -187,6 +187,23 @@ async def test_preloaded_rows_are_verified_when_they_are_allocated(start_worker,
         assert reads.counts["hour/part"] == ROW_GROUP_COUNT
 
 
+async def test_second_model_does_not_repeat_a_preload_and_takes_its_verified_tiles(start_worker, tmp_path, monkeypatch):
+    monkeypatch.setattr(fingerprint, "_BLOCK_BYTES", 2**16)
+    (_, entry, hashes), leader = write_table(tmp_path), start_worker("part", is_private=True)
+    await leader.assign_window("hour", slot="first", expected_fingerprint_snapshots=["hour"])
+    host = leader.worker._slots["first"].host
+    await wait_until_async(lambda: not host.list_preloading_files())
+    allocate_parts(leader, entry, hashes)
+    await count_read_bytes(leader)
+
+    settings = DataSettings(features=("x1*",))
+    await leader.assign_window("hour", slot="second", expected_fingerprint_snapshots=["hour"], data_settings=settings)
+    allocate_parts(leader, entry, hashes)
+    await count_read_bytes(leader)
+
+    assert host.get_usage()[0] < 1.15 * entry.byte_count
+
+
 @pytest.mark.parametrize("is_stale", [False, True])
 async def test_sequential_fingerprint_takes_one_more_read_for_all_parts(start_worker, tmp_path, is_stale):
     (path, entry, hashes), leader = write_table(tmp_path), start_worker()
