@@ -41,6 +41,8 @@ They were chosen by path and row index, which a compaction changes.
 Equal keys share their result, so two binary features would hold out whole cells. Choosing by index only the rows that repeat within a span was
 rejected, because spans differ between workers. The decision is made for each file, from its first rows.
 
+Option 3 was later [removed](../bugs/readers/table-holdout-depends-on-the-label.md), because its sample was biased. Rows are again chosen by path and index.
+
 ## Partition keys
 
 The first version typed a key by its use in the settings. `evaluate` then failed on a date that was a category, because it opens files with other

@@ -17,13 +17,12 @@ import xxhash
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
-from detnewton.loading.holdout import compute_row_keys
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
-from detnewton.numerics.sampling import sample_keys, sample_rows
+from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
@@ -102,8 +101,6 @@ class Segment:
     """In the split."""
     is_continued: bool = False
     """The next segment is a slice of the same span."""
-    holdout_columns: tuple[str, ...] = ()
-    """If there are any, their values choose the held-out rows, instead of `holdout_seed` and the row index."""
 
     @property
     def rows(self) -> range:
@@ -127,11 +124,7 @@ class Segment:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
-            if self.holdout_columns and self.holdout_fraction:
-                keys = compute_row_keys(self.span, self.holdout_columns, self.span.row_count)
-                is_held_out = sample_keys(keys, self.holdout_fraction)
-            else:
-                is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
             return *roles, is_held_out & self.is_selected, self.is_selected
 
     def read_segment_parts(self, name: str) -> list[SegmentColumn]:

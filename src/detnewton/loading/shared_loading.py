@@ -63,9 +63,6 @@ class SharedReader(SplitReader):
         self._feature_plans: dict[tuple[int, Encoding | None], ColumnPlan] = {}
         self._conventions: dict[tuple[int, SplitReader], set[Convention]] = defaultdict(set)
 
-    def _has_holdout(self) -> bool:
-        return any(member.settings.holdout_fraction for member in self.members)
-
     def plan_file(self, file_index: int, schema: Schema) -> FilePlan:
         names, plans = list[str](), list[ColumnPlan]()
         for member in self.members:

@@ -25,7 +25,6 @@ from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, ColumnPlan, Segment
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
-from detnewton.loading.holdout import select_key_columns
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.loading.id_pages import is_flat_id_type
 from detnewton.model.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
@@ -418,9 +417,6 @@ class SplitReader:
         names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
         return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
 
-    def _has_holdout(self) -> bool:
-        return self.settings.holdout_fraction > 0
-
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
         thread_count = _choose_file_thread_count(self.source)
@@ -442,8 +438,7 @@ class SplitReader:
                 if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
                     plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
                     names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
-                key_names = select_key_columns(table) if file.metadata and self._has_holdout() else ()
-                spans = read_split_spans(table, list(dict.fromkeys([*names, *key_names])), split)
+                spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
                     spans = iter(listed_spans := list(spans))
                     row_count += sum(span.row_count for span in listed_spans)
@@ -456,7 +451,7 @@ class SplitReader:
                         raise InputError(plan.mismatch)
                     self.has_exact_features &= plan.mismatch is None
                     segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
-                    segment = replace(segment, file_index=file_index, holdout_columns=key_names)
+                    segment = replace(segment, file_index=file_index)
                     if plan.list_names:
                         segment = replace(
                             segment, list_length=count_list_entries(span, plan.list_names) / span.row_count

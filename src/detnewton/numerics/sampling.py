@@ -14,16 +14,6 @@ def sample_rows(first_row: int, row_count: int, probability: float, seed: int) -
     return _mix_bits(counters) < np.uint64(int(probability * 2.0**64))
 
 
-def combine_keys(keys: np.ndarray, values: np.ndarray) -> np.ndarray:
-    """Return a uniform hash of each pair of uint64 values."""
-    return _mix_bits(_mix_bits(keys + _GOLDEN_RATIO_INCREMENT) ^ values)
-
-
-def sample_keys(keys: np.ndarray, probability: float) -> np.ndarray:
-    """Return a mask that keeps each key with `probability`, which is below 1."""
-    return _mix_bits(keys + _GOLDEN_RATIO_INCREMENT) < np.uint64(int(probability * 2.0**64))
-
-
 def _mix_bits(values: np.ndarray) -> np.ndarray:
     """Apply the SplitMix64 output function in place."""
     values ^= values >> np.uint64(30)

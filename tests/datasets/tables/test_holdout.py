@@ -6,10 +6,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from detnewton.cluster.training import open_trainer
-from detnewton.datasets.table_logs.roots import find_current_files
 from detnewton.formats.settings import TrainingSettings
-from detnewton.loading.holdout import select_key_columns
-from detnewton.readers.tables import open_table
 from testing.tables import L2, create_rows
 
 
@@ -19,6 +16,7 @@ def train_with_holdout(path, worker_count):
         return trainer.run_retrain()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are held out by their file and index")
 @pytest.mark.parametrize("has_text_key", [False, True])
 def test_reordering_compaction_and_vacuum_keep_the_rows(tmp_path, has_text_key):
     for seed in range(3):
@@ -46,7 +44,12 @@ def test_repeated_rows_are_sampled_independently(tmp_path):
     assert held_out.click_rate == pytest.approx(0.5, abs=0.06)
 
 
-@pytest.mark.xfail(strict=True, reason="rows that repeat are held out by their file and index")
-def test_repeated_rows_have_keys(tmp_path):
-    write_deltalake(tmp_path, pa.table({"x": np.arange(1000) % 2}))
-    assert select_key_columns(open_table(find_current_files(str(tmp_path))[0], TrainingSettings()))
+def test_held_out_rows_of_repeated_ids_do_not_depend_on_the_label(tmp_path):
+    """The ids are distinct in the first rows. Holding out all clicks or all non-clicks of an id inverts the AUC."""
+    generator, ids = np.random.default_rng(0), np.tile(np.arange(5000), 40)
+    labels = generator.logistic(size=len(ids)) < generator.normal(size=5000)[ids]
+    write_deltalake(tmp_path / "table", pa.table({"label": labels.astype(np.int32), "ad": ids, "position": ids % 4}))
+    with open_trainer(
+        tmp_path / "table", TrainingSettings(ids=("ad",), holdout_fraction=0.1), worker_count=1
+    ) as trainer:
+        assert trainer.run_retrain().held_out.auc == pytest.approx(0.72, abs=0.05)
