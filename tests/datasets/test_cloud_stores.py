@@ -5,6 +5,7 @@ import json
 
 import pyarrow as pa
 import pytest
+from pyarrow import fs
 
 from detnewton.datasets.snapshots import find_files, list_snapshots
 from detnewton.readers.errors import DataUnavailableError
@@ -73,6 +74,17 @@ def test_gcs_directories_need_no_marker_objects(tmp_path, monkeypatch, is_federa
             bucket.put_object(f"root/{name}/a.csv", b"a,label\n")
         assert list_snapshots(bucket.format_uri("root")) == names
         assert list_snapshots(bucket.format_uri("")) == ["root"]
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz", "a.parquet", "a.arrow"])
+def test_gcs_object_that_the_server_would_decompress_is_refused(tmp_path, name):
+    with run_gcs_emulator() as bucket:
+        filesystem, path = fs.FileSystem.from_uri(uri := bucket.format_uri(f"hour/{name}"))
+        with filesystem.open_output_stream(path, None, metadata={"Content-Encoding": "gzip"}) as sink:
+            sink.write(gzip.compress(encode_table(generate_table(0), name.split(".")[1])))
+        result = run_command("train", uri, "--output", tmp_path / "model.json")
+    assert result.returncode == 2
+    assert "has Content-Encoding: gzip" in result.stderr
 
 
 def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():

@@ -69,13 +69,14 @@ def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
 
 def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
     """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
-    metadata = metadata or parse_path_metadata(table.path)
+    is_untyped, metadata = metadata is None, metadata or parse_path_metadata(table.path)
     stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
     if not (
         constants := {key: value for key, value in metadata.partition_values if fold_name(key) not in stored_names}
     ):
         return table
     temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
+    untyped_names = frozenset(map(fold_name, constants if is_untyped else ()))
     fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
 
@@ -89,6 +90,7 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> Ta
 
     def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
         for span in stored.read_spans([name for name in names if name not in constants]):
-            yield replace(span, read_columns=partial(read_columns, span), temporal_names=temporal_names)
+            read = partial(read_columns, span)
+            yield replace(span, read_columns=read, temporal_names=temporal_names, untyped_names=untyped_names)
 
     return table.wrap_spans(read_spans, schema)

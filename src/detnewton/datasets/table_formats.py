@@ -91,7 +91,7 @@ def describe_metadata(path: str) -> InputError:
 
 def iterate_unexplained_files(list_directory: Callable[[str], Directory], path: str) -> Iterator[DataFile]:
     """Yield the files below `path` that may be rows or metadata, outside temporary and unreadable directories."""
-    directory = {} if is_tool_directory(posixpath.basename(path)) else _list_if_readable(list_directory, path)
+    directory = {} if is_tool_directory(posixpath.basename(path)) else list_if_readable(list_directory, path)
     check_entry_names(path, directory)
     for name, file in directory.items():
         if file is None:
@@ -133,7 +133,7 @@ def check_parents(store: FileStore, directory: str, files: Collection[DataFile],
     """
     root = resolved = os.path.realpath(directory) if store.is_local else directory
     while _TABLE_SUBDIRECTORY.fullmatch(posixpath.basename(root)) and (root := root.rpartition("/")[0]):
-        entries = _list_if_readable(store.list_directory, root)
+        entries = list_if_readable(store.list_directory, root)
         check_entry_names(root, entries.keys() & _MARKERS)
         check_metadata_directories(store.list_directory, root, entries)
         for file_list in find_file_lists(entries).values():
@@ -163,7 +163,7 @@ def find_uncommitted_names(directory: Directory) -> set[str]:
     return excluded_names
 
 
-def _list_if_readable(list_directory: Callable[[str], Directory], path: str) -> Directory:
+def list_if_readable(list_directory: Callable[[str], Directory], path: str) -> Directory:
     try:
         return list_directory(path)
     except (FileNotFoundError, NotADirectoryError, PermissionError):  # Credentials may be limited to the snapshot.

@@ -15,7 +15,7 @@ from detnewton.model.vectors import is_vector
 class MappedColumn(msgspec.Struct, frozen=True, array_like=True):
     name: str
     field_id: int | None
-    """None if the table has no ids. The column is then matched by its stored name, in any case."""
+    """None if the table matches the column by its stored name, in any case."""
     stored_names: tuple[str, ...]
     """They identify the column in a file without field ids."""
     children: tuple["MappedColumn", ...]

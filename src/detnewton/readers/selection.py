@@ -33,7 +33,15 @@ from detnewton.row_filter.tree import (
     list_filter_columns,
     list_literals,
 )
-from detnewton.row_filter.values import compare_values, convert_to_datetime, convert_to_number, evaluate_cell
+from detnewton.row_filter.values import (
+    AmbiguousComparisonError,
+    compare_untyped_cells,
+    compare_values,
+    convert_to_datetime,
+    convert_to_number,
+    evaluate_cell,
+    evaluate_untyped_cell,
+)
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
@@ -82,6 +90,11 @@ def _describe_mismatch(
     else:
         other = describe_value(min(list_literals(predicate), key=str))
     cause = f"where cannot compare {describe_value(columns[predicate.column].get_cell(index))} with {other}"
+    try:
+        if not isinstance(predicate, ColumnComparison):
+            evaluate_untyped_cell(predicate, columns[predicate.column].get_cell(index))
+    except ValueError as error:
+        cause += f", because {error}" if isinstance(error, AmbiguousComparisonError) else ""
     return cells.describe_cell(predicate.column, span, index, cause)
 
 
@@ -94,6 +107,7 @@ class _FilterColumn:
         self._is_time = pa.types.is_date(self._type) or pa.types.is_timestamp(self._type)
         predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
         self._is_number = any(predicate(self._type) for predicate in predicates)
+        self._is_untyped = span.text_source is not None or fold_name(name) in span.untyped_names
 
     def get_cell(self, index: int) -> object:
         values, indices = self._factors
@@ -104,8 +118,9 @@ class _FilterColumn:
         if not (self._is_number or self._is_time):
             values, indices = self._factors
             has_numbers = bool(literals) and not isinstance(literals[0], str | datetime)
-            evaluate = partial(evaluate_cell, predicate, decimal=self._decimal if has_numbers else ".")
-            return _evaluate_values(evaluate, values).take(indices)
+            evaluate = evaluate_untyped_cell if self._is_untyped else evaluate_cell
+            decimal = self._decimal if has_numbers else "."
+            return _evaluate_values(partial(evaluate, predicate, decimal=decimal), values).take(indices)
         numbers, is_null = self._numbers
         try:
             operands = list(map(self._convert_literal, literals))
@@ -133,10 +148,11 @@ class _FilterColumn:
 
         def compare_pair(pair: int) -> int:
             left, right = values[pair // len(other_values)], other_values[pair % len(other_values)]
-            if self._span.text_source:  # CSV has no types, so two cells that are numbers are compared as such.
-                with suppress(ValueError):
-                    left, right = convert_to_number(left, self._decimal), convert_to_number(right, other._decimal)
-            return compare_values(left, predicate.operator, right)
+            if not (self._is_untyped and other._is_untyped):
+                return compare_values(left, predicate.operator, right)
+            with suppress(ValueError):  # Two cells that are numbers are compared as such.
+                left, right = convert_to_number(left, self._decimal), convert_to_number(right, other._decimal)
+            return compare_untyped_cells(left, predicate.operator, right)
 
         return _evaluate_values(compare_pair, pairs.tolist()).take(pair_indices)
 

@@ -30,7 +30,7 @@ from detnewton.readers.deleted_rows import omit_deleted_rows
 from detnewton.readers.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
-from detnewton.readers.parquet.pages import ParquetLayout, SpanPages
+from detnewton.readers.parquet.pages import ParquetLayout, SpanPages, open_parquet_reader
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.readers.table_file import (
@@ -236,7 +236,7 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         return
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
-        reader = _open_parquet_reader(
+        reader = open_parquet_reader(
             source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
         )
         field_paths = _name_columns(file, reader.schema_arrow).paths
@@ -245,17 +245,10 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
             yield get_column(batch, field_paths, name)
 
 
-def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
-    """`pq.ParquetFile` is avoided because it builds an index of all column names each time it is opened."""
-    reader = pq.ParquetReader()
-    reader.open(source, page_checksum_verification=True, **options)
-    return reader
-
-
 def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
     with pa.BufferReader(tail := read_tail(file)) as source:
-        reader = _open_parquet_reader(source)
+        reader = open_parquet_reader(source)
     check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail
 
@@ -295,7 +288,7 @@ def _open_parquet(file: DataFile) -> TableFile:
     ) -> Iterator[pa.ChunkedArray]:
         step = max(1, read_cell_count // row_count)
         with open_input() as source:
-            reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
+            reader = open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
             for start in range(0, len(names), step):
                 selected = names[start : start + step]
                 indexes = [index for name in selected for index in leaf_indexes[name]]

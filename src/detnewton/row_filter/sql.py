@@ -24,6 +24,7 @@ from detnewton.row_filter.tree import (
     Operator,
     RowFilter,
     TruthConstant,
+    TypedText,
 )
 from detnewton.row_filter.values import compare_values, convert_to_datetime
 
@@ -159,6 +160,8 @@ def _translate_literal(node: Any) -> LiteralValue:
         case exp.Cast(this=exp.Literal(is_string=True)) if node.to.is_type("date", "timestamp", "timestamptz"):
             time = convert_to_datetime(node.this.this)
             return convert_to_datetime(time.date()) if node.to.is_type("date") else time
+        case exp.Cast(this=exp.Literal(is_string=True)) if node.to.is_type("text"):
+            return TypedText(node.this.this)
     raise _describe_unsupported(node)
 
 

@@ -9,6 +9,11 @@ from typing import Any
 FALSE, UNKNOWN, TRUE = 0, 1, 2
 """In this order, AND is the minimum and OR the maximum."""
 
+
+class TypedText(str):
+    """A literal `TEXT '007'`, which is compared as text even with a cell of unknown type."""
+
+
 LiteralValue = Decimal | str | datetime | None
 """SQL's TRUE and FALSE are the numbers 1 and 0."""
 Operator = Callable[[Any, Any], Any]

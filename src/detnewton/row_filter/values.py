@@ -3,8 +3,11 @@
 import math
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from functools import lru_cache
+from operator import eq, ne
 from typing import Any
 
 from detnewton.model.cell_text import fold_name, parse_number
@@ -22,17 +25,35 @@ from detnewton.row_filter.tree import (
     Predicate,
     RowFilter,
     TruthBounds,
+    TypedText,
     compute_truth_bounds,
 )
 
 _INTEGER = re.compile(r"\s*[+-]?[0-9]{1,100}\s*")
 _NUMBER_TYPES = int, float, Decimal
+_YEAR_FIRST_TIME = re.compile(
+    r"((?:19|20|99)[0-9]{2})(?:[-/]|\.(?=.*\.))([0-9]{1,2})"
+    r"(?:[-/.]([0-9]{1,2})(?:[-T ]([0-9]{1,2})(?![0-9])(.*?)(?: UTC)?)?)?"
+)
+"""Beyond ISO 8601: other separators, no padding, a month such as Iceberg's `2027-03`, and BigQuery's zone."""
+_OTHER_TIME = re.compile(
+    r"(?:[0-9]{1,2}[-/][0-9]{1,2}[-/][0-9]{2}|[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}|[0-9]{4}[-/][0-9]{1,2}[-/][0-9]"
+    r"|(?:[a-z]{3,9},? )?(?:[0-9]{1,4}[-. ]*)?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-., ]*[0-9]"
+    r"|[0-9]:[0-9]{2}\b|[0-9:]+ ?[ap]m\b)",
+    re.IGNORECASE,
+)
+"""The start of a date or a time whose text does not sort as its value, and which `convert_to_datetime` refuses."""
+_EQUALITIES = eq, ne
+
+
+class AmbiguousComparisonError(ValueError):
+    """The result depends on whether a column of unknown type holds text. The message gives the remedy."""
 
 
 def can_match_partition(row_filter: RowFilter, partition_values: Mapping[str, object]) -> bool:
     """Return False only if `row_filter` selects no row with `partition_values`, whatever its other columns hold.
 
-    A value is None, text, a boolean, a number, a date or a datetime.
+    A value is None, text, a boolean, a number, a date or a datetime. Text may be of unknown type.
     """
 
     def evaluate_predicate(predicate: Predicate) -> TruthBounds:
@@ -42,7 +63,7 @@ def can_match_partition(row_filter: RowFilter, partition_values: Mapping[str, ob
         if isinstance(predicate, ColumnComparison) or len(keys) != 1 or isinstance(partition_values[keys[0]], float):
             return ANY_TRUTH
         try:
-            return (truth := evaluate_cell(predicate, partition_values[keys[0]])), truth
+            return (truth := evaluate_untyped_cell(predicate, partition_values[keys[0]])), truth
         except ValueError:  # The reader reports it.
             return ANY_TRUTH
 
@@ -64,6 +85,73 @@ def evaluate_cell(predicate: CellPredicate, cell: Any, decimal: str | None = "."
             if converted_value is not first_value:
                 values = frozenset(unify_types(cell, value, decimal)[1] for value in values)
             return TRUE if converted_cell in values else FALSE
+
+
+def evaluate_untyped_cell(predicate: CellPredicate, cell: Any, decimal: str | None = ".") -> int:
+    """As `evaluate_cell`, for a CSV cell or a directory's value, whose text may stand for a number or a time."""
+    truth = evaluate_cell(predicate, cell, decimal)
+    if not isinstance(cell, str):
+        return truth
+    match predicate:
+        case LiteralComparison(_, operator, str(literal)) if not isinstance(literal, TypedText):
+            _check_text_comparison(cell, operator, literal)
+        case MembershipTest(_, values) if truth == FALSE and type(next(iter(values))) is str:
+            if not (literals := _index_literals(values)):
+                return truth
+            if (equal_literal := literals.get(_infer_value(cell))) is not None:
+                _check_text_comparison(cell, eq, equal_literal)
+            _check_text_comparison(cell, eq, next(iter(literals.values())))
+    return truth
+
+
+def compare_untyped_cells(left: Any, operator: Operator, right: Any) -> int:
+    """Two texts that are times are compared as such."""
+    if isinstance(left, str) and isinstance(right, str):
+        if isinstance(left_time := _infer_value(left), date) and isinstance(right_time := _infer_value(right), date):
+            return compare_values(left_time, operator, right_time)
+        _check_text_comparison(left, operator, right)
+    return compare_values(left, operator, right)
+
+
+def _check_text_comparison(cell: str, operator: Operator, literal: str) -> None:
+    """Raise `AmbiguousComparisonError` unless the result is the same whichever type the texts stand for."""
+    literal_value, is_equality = _infer_literal(literal), operator in _EQUALITIES
+    if cell == literal or (literal_value is None and not (literal[:1].isdigit() or _OTHER_TIME.match(literal))):
+        return
+    value, quoted = _infer_value(cell), "'{}'".format(literal[:80].replace("'", "''"))
+    if isinstance(value, datetime) != isinstance(literal_value, datetime):
+        with suppress(ValueError):  # A number such as 20270301 is also a date.
+            value, literal_value = convert_to_datetime(cell), convert_to_datetime(literal)
+    is_time, is_literal_time = isinstance(value, datetime), isinstance(literal_value, datetime)
+    remedy = "write both as '2026-01-31 08:00:00' to compare times"
+    if value is not None and literal_value is not None and is_time == is_literal_time:
+        is_ambiguous = operator(value, literal_value) != operator(cell, literal)
+        remedy = f"write TIMESTAMP {quoted} to compare times" if is_time else "omit the quotes to compare numbers"
+    elif _OTHER_TIME.match(cell) and value is None:
+        is_ambiguous = is_literal_time or not is_equality
+    else:
+        is_ambiguous = bool(_OTHER_TIME.match(literal)) if is_time else is_literal_time and value is not None
+    if is_ambiguous:
+        raise AmbiguousComparisonError(f"its type is unknown: {remedy}, or write TEXT {quoted} to compare texts")
+
+
+def _infer_value(text: str) -> int | float | Decimal | datetime | None:
+    """Return the number or else the time that `text` spells, or None."""
+    for decimal in ".,":
+        with suppress(ValueError):
+            return number if math.isfinite(number := convert_to_number(text, decimal)) else None
+    with suppress(ValueError):
+        return convert_to_datetime(text)
+    return None
+
+
+_infer_literal = lru_cache(maxsize=1024)(_infer_value)
+
+
+@lru_cache(maxsize=64)
+def _index_literals(values: frozenset[str]) -> dict[object, str]:
+    """Return the texts among `values` that spell a number or a time, by that value."""
+    return {value: text for text in sorted(values) if (value := _infer_value(text)) is not None}
 
 
 def compare_values(left: Any, operator: Operator, right: Any, decimal: str | None = ".") -> int:
@@ -96,11 +184,18 @@ def convert_to_datetime(value: object) -> datetime:
     try:
         if not isinstance(value, str | date):
             raise ValueError
-        result = value if isinstance(value, datetime) else datetime.fromisoformat(str(value).strip())
+        result = value if isinstance(value, datetime) else _parse_time(str(value).strip())
     except ValueError:
         shown = repr(value[:80]) if isinstance(value, str) else value
         raise ValueError(f"expected a date or a time such as '2026-01-31 08:00:00', got {shown}") from None
     return result if result.tzinfo else result.replace(tzinfo=UTC)
+
+
+def _parse_time(text: str) -> datetime:
+    if match := _YEAR_FIRST_TIME.fullmatch(text):
+        year, month, day, hour, rest = match.groups()
+        text = f"{year}-{month:0>2}-{day or 1:0>2}T{hour or 0:0>2}{rest or ''}"
+    return datetime.fromisoformat(text)
 
 
 def _is_null(value: object) -> bool:

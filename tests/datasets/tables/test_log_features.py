@@ -110,6 +110,17 @@ def test_delta_columns_exchange_their_names(tmp_path, mode):
     assert_optimum(train_model(path / "hour=1"), ROWS.rename_columns(["y", "x", "label", "hour"]))
 
 
+def test_delta_mode_name_ignores_the_field_ids_of_a_file(tmp_path):
+    actions = write_delta_table(path := tmp_path / "table", {"delta.columnMapping.mode": "name"})
+    rows = pq.ParquetFile(path / unquote(actions["add"]["path"])).read()
+    field_ids = ({"PARQUET:field_id": field_id} for field_id in "213")
+    schema = pa.schema(map(pa.Field.with_metadata, rows.schema, field_ids))
+    pq.write_table(rows.cast(schema), rewritten := path / "rewritten.parquet")
+    added = actions["add"] | {"path": rewritten.name, "size": rewritten.stat().st_size}
+    write_second_commit(path, {"remove": {"path": actions["add"]["path"], "dataChange": True}}, {"add": added})
+    assert_optimum(train_model(path), ROWS)
+
+
 def add_delete_file(table, path, content):
     [task] = table.scan().plan_files()
     if path.suffix == ".parquet":

@@ -3,7 +3,7 @@
 import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from decimal import Decimal
 from typing import Any, NamedTuple
 from urllib.parse import quote
@@ -72,6 +72,8 @@ class LoggedFile(NamedTuple):
     row_count: int | None
     """Without deleted rows. None if the log has no statistics."""
     metadata: FileMetadata
+    write_time: float
+    """The Unix time at which it was written, or an upper bound."""
 
 
 class TableLog(ABC):
@@ -82,6 +84,7 @@ class TableLog(ABC):
     partition_keys: list[str]
     temporal_keys: tuple[str, ...]
     """The partition keys whose values are the texts of dates or times."""
+    numeric_keys: tuple[str, ...]
 
     @abstractmethod
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]: ...
@@ -100,6 +103,15 @@ class TableLog(ABC):
         with translate_log_errors():
             files = [file for file in self.list_files(selection) if file.row_count != 0]
         return (selection, files) if files or can_match is None else self.select_files(name, None)
+
+    def parse_value(self, key: str, text: PartitionValue) -> object:
+        """Return the value that a name or a directory spells as `text`, or `text` if it is none of the key's type."""
+        with suppress(ValueError):
+            if key in self.temporal_keys:
+                return convert_to_datetime(text)
+            if key in self.numeric_keys:
+                return convert_to_number(text)
+        return text
 
     def parse_snapshot(self, name: str) -> PartitionSelection:
         selection = parse_partition_values(f"{name}/")

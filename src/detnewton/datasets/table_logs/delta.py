@@ -6,7 +6,7 @@ import struct
 import uuid
 import zlib
 from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from functools import cached_property
 from typing import Any
 from urllib.parse import parse_qsl, unquote, urlencode, urlsplit
 
@@ -23,7 +23,7 @@ from detnewton.datasets.table_logs.base import (
     convert_decimal,
     resolve_logged_path,
 )
-from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, list_live_files
+from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, DeltaState, load_state
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
@@ -36,6 +36,7 @@ _READER_FEATURES = {
     *("columnMapping", "deletionVectors", "timestampNtz", "typeWidening"),
     *("v2Checkpoint", "vacuumProtocolCheck", "variantType"),
 }
+_NUMERIC_TYPES = "byte", "short", "integer", "long", "float", "double", "decimal"
 _VALUE_PARSERS: dict[str, Any] = {
     **dict.fromkeys(("byte", "short", "integer", "long"), int),
     **dict.fromkeys(("float", "double"), float),
@@ -58,8 +59,7 @@ class DeltaLog(TableLog):
             raise InputError(f"the Delta table needs the unsupported reader features {sorted(features)}")
         metadata, schema = table.metadata(), json.loads(table.schema().to_json())
         self.version, self.partition_keys = str(table.version()), metadata.partition_columns
-        is_mapped = metadata.configuration.get("delta.columnMapping.mode", "none") != "none"
-        columns = list(_map_columns(schema, is_mapped))
+        columns = list(_map_columns(schema, metadata.configuration.get("delta.columnMapping.mode", "none").lower()))
         self._root, self._mapping = root, encode_column_mapping(columns)
         stored_names = {column.name: column.stored_names[0] for column in columns}
         stored_keys = tuple(stored_names.get(key, key) for key in self.partition_keys)
@@ -67,7 +67,8 @@ class DeltaLog(TableLog):
         self.temporal_keys = tuple(
             key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp"))
         )
-        self._log = DeltaDirectory(store, f"{path}/_delta_log", str(metadata.id), stored_keys)
+        self.numeric_keys = tuple(key for key in self.partition_keys if self._types[key].startswith(_NUMERIC_TYPES))
+        self._log = DeltaDirectory(store, f"{path}/_delta_log", stored_keys)
 
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         files = []
@@ -75,9 +76,8 @@ class DeltaLog(TableLog):
             values = tuple((key, self._parse_value(key, file[f"partition.{key}"])) for key in self.partition_keys)
             rows = self._read_deletion_vector(file["deletion_vector"]) if file["deletion_vector"] else np.empty(0)
             metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), self.temporal_keys)
-            files.append(
-                LoggedFile(file["path"], file["size"], file["row_count"] and file["row_count"] - len(rows), metadata)
-            )
+            row_count = file["row_count"] and file["row_count"] - len(rows)
+            files.append(LoggedFile(file["path"], file["size"], row_count, metadata, file["write_time_ms"] / 1000))
         return files
 
     def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
@@ -88,7 +88,7 @@ class DeltaLog(TableLog):
         files = self._select_files(selection).to_pylist()
         pending, original = {_identify_file(file["path"], file["deletion_vector"]) for file in files}, set[str]()
         for version in range(int(self.version), -1, -1):
-            if not pending or (commit := _read_replacements(self._log, version)) is None:
+            if not pending or (commit := self._load_replacements(version)) is None:
                 break
             for name in pending & commit.keys():
                 pending.remove(name)
@@ -96,9 +96,18 @@ class DeltaLog(TableLog):
                 original.update(() if commit[name] else [name])
         return original | pending
 
+    def _load_replacements(self, version: int) -> dict[str, list[str]] | None:
+        if version not in (replacements := self._state.replacements):
+            replacements[version] = _read_replacements(self._log, version)
+        return replacements[version]
+
+    @cached_property
+    def _state(self) -> DeltaState:
+        return load_state(self._log, int(self.version))
+
     @cached_property
     def _files(self) -> pa.Table:
-        files = list_live_files(self._log, int(self.version))
+        files = self._state.files
         names = zip(self._log.stored_keys, self.partition_keys, strict=True)
         return files.rename_columns({f"partition.{stored}": f"partition.{key}" for stored, key in names})
 
@@ -169,12 +178,12 @@ def _decode_z85(text: str) -> bytes:
     return base64.b85decode(text.translate(_Z85_TO_BASE85))
 
 
-def _map_columns(data_type: Any, is_mapped: bool) -> Iterator[MappedColumn]:
-    """Without `is_mapped`, the schema still decides which of a file's columns belong to the table."""
+def _map_columns(data_type: Any, mode: str) -> Iterator[MappedColumn]:
+    """Only the mode `id` matches by field id. In `none`, the schema still decides which columns belong to the table."""
     for field in data_type.get("fields", ()) if isinstance(data_type, dict) else ():
-        properties = (field["metadata"][f"delta.columnMapping.{key}"] for key in ("id", "physicalName"))
-        field_id, stored_name = properties if is_mapped else (None, field["name"])
-        yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"], is_mapped)))
+        field_id = field["metadata"]["delta.columnMapping.id"] if mode == "id" else None
+        stored_name = field["name"] if mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
+        yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"], mode)))
 
 
 def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:
@@ -183,7 +192,6 @@ def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:
     return " ".join([path, *(str(vector.get(key)) for key in ("storageType", "pathOrInlineDv", "offset") if vector)])
 
 
-@lru_cache(maxsize=4096)
 def _read_replacements(log: DeltaDirectory, version: int) -> dict[str, list[str]] | None:
     """Return each added file, with those of its partition that a compaction replaced. None if the commit expired."""
     if (actions := log.read_commit(version)) is None:

@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from operator import attrgetter
 from typing import NamedTuple
 from urllib.parse import unquote
 
@@ -17,6 +18,7 @@ from detnewton.readers.stores.data_file import DataFile, FileStore
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})|(\.[0-9a-f-]{36}))?\.(parquet|json)")
 _ROW_COUNT_PATTERN = r'^\{\s*"numRecords":\s*(?P<count>\d+)[,}]'
 _BATCH_ROW_COUNT = 4096
+_MAX_CACHED_COMMIT_COUNT = 4096
 _MAX_REPLAYED_COUNT = 200
 """Of commits after a cached version. For more, a checkpoint is read."""
 _VECTOR_TYPE = pa.struct(
@@ -26,6 +28,7 @@ _ACTION_TYPE = pa.struct(
     {
         "path": pa.string(),
         "size": pa.int64(),
+        "modificationTime": pa.int64(),
         "partitionValues": pa.map_(pa.string(), pa.string()),
         "stats": pa.string(),
         "deletionVector": _VECTOR_TYPE,
@@ -36,6 +39,7 @@ _ACTION_TYPE = pa.struct(
 class FileAction(msgspec.Struct, rename="camel", gc=False):
     path: str
     size: int | None = None
+    modification_time: int | None = None
     data_change: bool = True
     partition_values: dict[str, str | None] | None = None
     stats: str | None = None
@@ -52,34 +56,51 @@ class DeltaDirectory(NamedTuple):
     store: FileStore
     path: str
     """Of `_delta_log`."""
-    table_id: str
-    """A table that is deleted and created again has another one."""
     stored_keys: tuple[str, ...]
     """The physical names of the partition columns."""
 
+    def find_commit(self, version: int) -> DataFile | None:
+        return self.store.find_file(f"{self.path}/{version:020d}.json")
+
     def read_commit(self, version: int) -> list[DeltaAction] | None:
         """Return None if the commit has expired."""
-        file = self.store.find_file(f"{self.path}/{version:020d}.json")
-        return None if file is None else _read_actions(file)
+        return None if (file := self.find_commit(version)) is None else _read_actions(file)
+
+
+class DeltaState(NamedTuple):
+    log: DeltaDirectory
+    version: int
+    commit: DataFile | None
+    """Of `version`, as it was before the replay. A table that is restored or created again reuses version numbers."""
+    files: pa.Table
+    """`path`, `size`, `write_time_ms`, `row_count`, `deletion_vector`, and `partition.KEY` with each value's text."""
+    replacements: dict[int, dict[str, list[str]] | None]
+    """A cache for the commits up to `version`, which the caller fills."""
 
 
 _ACTION_DECODER = msgspec.json.Decoder(DeltaAction)
-_recent_versions = deque[tuple[DeltaDirectory, int, pa.Table]](maxlen=3)
+_recent_versions = deque[DeltaState](maxlen=3)
 
 
-def list_live_files(log: DeltaDirectory, version: int) -> pa.Table:
-    """The columns are `path`, `size`, `row_count`, `deletion_vector`, and `partition.KEY` with each value's text."""
-    cached = {number: files for other, number, files in list(_recent_versions) if other == log and number <= version}
-    if version in cached:
-        return cached[version]
-    start = max(cached, default=None)
-    files = (
-        None if start is None or version - start > _MAX_REPLAYED_COUNT else _replay(log, cached[start], start, version)
+def load_state(log: DeltaDirectory, version: int) -> DeltaState:
+    """A cached state applies only while its last commit is the same file, which no withdrawn commit precedes."""
+    commit = log.find_commit(version)
+    states = (
+        state
+        for state in sorted(_recent_versions.copy(), key=attrgetter("version"), reverse=True)
+        if state.log == log and 0 <= version - state.version <= _MAX_REPLAYED_COUNT
+        if state.commit and state.commit == (commit if state.version == version else log.find_commit(state.version))
     )
+    files, replacements = None, {}
+    if cached := next(states, None):
+        if cached.version == version:
+            return cached
+        files = _replay(log, cached.files, cached.version, version)
+        replacements = dict(sorted(cached.replacements.copy().items())[-_MAX_CACHED_COMMIT_COUNT:])
     if files is None and (files := _replay(log, *_read_checkpoint(log, version), version)) is None:
         raise DataUnavailableError(f"{log.path} lacks a commit of version {version}")
-    _recent_versions.append((log, version, files))
-    return files
+    _recent_versions.append(state := DeltaState(log, version, commit, files, replacements))
+    return state
 
 
 def _replay(log: DeltaDirectory, files: pa.Table, start: int, version: int) -> pa.Table | None:
@@ -149,6 +170,7 @@ def _select_fields(log: DeltaDirectory, actions: pa.StructArray) -> pa.Table:
         counts = pc.coalesce(counts, pc.struct_field(fields["stats_parsed"], "numRecords"))
     vectors = fields.get("deletionVector", pa.nulls(len(actions))).cast(_VECTOR_TYPE)
     columns = {"path": paths, "size": fields["size"], "row_count": counts, "deletion_vector": vectors}
+    columns["write_time_ms"] = fields.get("modificationTime", pa.nulls(len(actions))).cast(pa.int64()).fill_null(0)
     for key in log.stored_keys:
         columns[f"partition.{key}"] = pc.map_lookup(fields["partitionValues"], key, "first").cast(pa.string())
     return pa.table(columns)

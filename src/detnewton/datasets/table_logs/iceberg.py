@@ -14,7 +14,7 @@ from pyiceberg.partitioning import PartitionField
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
-from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform, VoidTransform
+from pyiceberg.transforms import BucketTransform, VoidTransform, YearTransform
 from pyiceberg.types import BinaryType, DecimalType, FixedType, UUIDType
 
 from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
@@ -22,12 +22,15 @@ from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.deleted_rows import encode_deleted_rows
+from detnewton.readers.stores.data_file import FileStore
 from detnewton.readers.stores.locations import resolve_uri
 
 _EntryGroups = dict[tuple[tuple[str, PartitionValue], ...], list[ManifestEntry]]
 """A manifest's entries, by their partition values."""
 _UNORDERED_TYPES = BinaryType, DecimalType, FixedType, UUIDType
 """`_convert_value` does not preserve the order of their values, so a manifest's bounds do not apply."""
+_METADATA_SUFFIXES = ".metadata.json", ".gz.metadata.json", ".metadata.json.gz"
+_VERSION_NAME = re.compile(rf"v?(\d+)(?:{'|'.join(map(re.escape, _METADATA_SUFFIXES))})?")
 
 
 class _Manifest(NamedTuple):
@@ -44,8 +47,36 @@ def load_table(root: str) -> Table:
     store, path = resolve_uri(root)
     if not (store.is_local or root.startswith("s3://")):
         raise InputError("an Iceberg table that is neither local nor in S3 needs iceberg://CATALOG/NAMESPACE.TABLE")
+    if not path.endswith(".metadata.json"):
+        path = _find_current_metadata(store, f"{path}/metadata")
     properties = {f"s3.{key.replace('_', '-')}": value for key, value in store.get_client_options().items()}
     return StaticTable.from_metadata(path if store.is_local else f"s3://{path}", properties)
+
+
+def _find_current_metadata(store: FileStore, directory: str) -> str:
+    """A file system table commits by creating `vN.metadata.json`. Its hint is written later, and may be stale."""
+
+    def find_version(number: int) -> str | None:
+        return next(filter(store.find_file, (f"{directory}/v{number}{suffix}" for suffix in _METADATA_SUFFIXES)), None)
+
+    hint = ""
+    if file := store.find_file(f"{directory}/version-hint.text"):
+        with file.open_input() as source:
+            hint = source.read().decode("utf-8-sig", "replace").strip()
+    # A catalog names its files `N-UUID`, and creates them before it commits, so only the hint identifies one.
+    named_path = f"{directory}/{hint.removesuffix('.metadata.json')}.metadata.json"
+    if not (match := _VERSION_NAME.fullmatch(hint)) and hint.isprintable() and store.find_file(named_path):
+        return named_path
+    if not (match and (path := find_version(number := int(match[1])))):
+        matches = filter(None, map(_VERSION_NAME.fullmatch, store.list_directory(directory)))
+        path = find_version(number := max((int(item[1]) for item in matches), default=0))
+    if path is None:
+        raise InputError(f"{directory} has no metadata file for the version hint {hint[:200]!r}")
+    while next_path := find_version(number := number + 1):
+        path = next_path
+    if path.endswith(".gz"):
+        raise InputError(f"{path} is compressed, and must be named v{number - 1}.gz.metadata.json")
+    return path
 
 
 class IcebergLog(TableLog):
@@ -62,7 +93,9 @@ class IcebergLog(TableLog):
         }
         self.partition_keys = [field.name for field in table.spec().fields]
         self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or ()))
-        fields = (field for spec in self._spec_fields.values() for field in spec.values())
+        fields = [field for spec in self._spec_fields.values() for field in spec.values()]
+        self.numeric_keys = tuple({field.name for field in fields if self._is_numeric(field)})
+        self._commit_times = {snapshot.snapshot_id: snapshot.timestamp_ms / 1000 for snapshot in table.snapshots()}
         self.temporal_keys = tuple(sorted({field.name for field in fields if self._is_temporal(field)}))
         self._manifests: dict[int, list[_Manifest]] = {}
         self._entries: dict[str, _EntryGroups] = {}
@@ -86,7 +119,10 @@ class IcebergLog(TableLog):
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
             rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
             metadata = FileMetadata(tuple(values.items()), self._mapping, encode_deleted_rows(rows), self.temporal_keys)
-            files.append(LoggedFile(file.file_path, file.file_size_in_bytes, file.record_count - len(rows), metadata))
+            # A snapshot that has expired is older than the retained ones.
+            write_time = self._commit_times.get(entry.snapshot_id or 0) or min(self._commit_times.values())
+            row_count = file.record_count - len(rows)
+            files.append(LoggedFile(file.file_path, file.file_size_in_bytes, row_count, metadata, write_time))
         return files
 
     def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
@@ -180,7 +216,11 @@ class IcebergLog(TableLog):
 
     def _is_temporal(self, field: PartitionField) -> bool:
         is_time = str(self._schema.find_type(field.source_id)).startswith(("date", "timestamp"))
-        return is_time and isinstance(field.transform, IdentityTransform | DayTransform)
+        return is_time and not self._is_numeric(field)
+
+    def _is_numeric(self, field: PartitionField) -> bool:
+        is_number = str(self._schema.find_type(field.source_id)).startswith(("int", "long", "float", "double", "dec"))
+        return is_number or isinstance(field.transform, BucketTransform | YearTransform)
 
     def _convert_value(self, field: PartitionField, value: Any) -> PartitionValue:
         source_type = self._schema.find_type(field.source_id)
@@ -192,7 +232,8 @@ class IcebergLog(TableLog):
             return convert_decimal(value)
         if isinstance(source_type, BinaryType):  # `where` compares the stored column as text.
             return bytes(value).decode(errors="backslashreplace")
-        return field.transform.to_human_string(source_type, value)
+        text = field.transform.to_human_string(source_type, value)
+        return int(text) if isinstance(field.transform, YearTransform) else text
 
 
 def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:

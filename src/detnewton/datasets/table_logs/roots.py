@@ -77,7 +77,7 @@ def split_table_uri(uri: str) -> tuple[str, str] | None:
 def build_table_entries(files: list[LoggedFile], site_key: str | None = None) -> dict[FileEntry, int | None]:
     """Return the sorted entries, each of which is a shard, with their row counts."""
     entries = {}
-    for path, size, row_count, metadata in sorted(files, key=attrgetter("path")):
+    for path, size, row_count, metadata, _ in sorted(files, key=attrgetter("path")):
         value = dict(metadata.partition_values).get(site_key or "")
         site, version = "" if value is None else str(value), xxhash.xxh3_64_hexdigest(encode_value(metadata))
         entries[FileEntry(0, path, path, size, True, version, site, metadata=metadata)] = row_count

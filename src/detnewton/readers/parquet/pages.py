@@ -287,11 +287,20 @@ class SpanPages:
     ) -> Iterator[tuple[pq.ParquetReader, pa.Array]]:
         metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
         with self.input.open_input() as source:
-            reader = pq.ParquetReader()
-            options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
-            reader.open(source, metadata=metadata, **options)
+            options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False}
+            reader = open_parquet_reader(source, metadata=metadata, **options)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
                 yield reader, get_column(batch, self.layout.field_paths, name)
+
+
+def open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
+    """`pq.ParquetFile` is avoided because it builds an index of all column names each time it is opened.
+
+    INT96 timestamps are read in microseconds, because nanoseconds overflow outside the years 1677 to 2262.
+    """
+    reader = pq.ParquetReader()
+    reader.open(source, page_checksum_verification=True, coerce_int96_timestamp_unit="us", **options)
+    return reader
 
 
 def _count_batch_bytes(size: float, cell_count: float) -> float:

@@ -13,6 +13,7 @@ from typing import Protocol
 import numpy as np
 import pyarrow as pa
 
+from detnewton.errors import InputError
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
@@ -52,20 +53,21 @@ class _Download:
         else:
             self._buffer = allocate_buffer(stop - start)
         self._condition = threading.Condition()
-        self._failure: str | None = None
+        self._failure: tuple[type[Exception], str] | None = None
         _receivers.submit(self._receive_blocks, owner.file, weakref.ref(owner))
 
     def read_range(self, start: int, stop: int) -> memoryview:
         with self._condition:
             while self._position < stop:
                 if self._failure is not None:
-                    raise DataUnavailableError(self._failure)
+                    error_type, message = self._failure
+                    raise error_type(message)
                 self._awaited_position = min(self._awaited_position, stop)
                 self._condition.wait()
         return self._buffer.data[start - self.start : stop - self.start]
 
     def _receive_blocks(self, file: RemoteFile, get_owner: Callable[[], object]) -> None:
-        failure = FILE_CHANGED_MESSAGE
+        failure: tuple[type[Exception], str] = DataUnavailableError, FILE_CHANGED_MESSAGE
         try:
             for block in file.read_blocks(self.start, self.stop):
                 if get_owner() is None:
@@ -78,7 +80,7 @@ class _Download:
                         self._awaited_position = self.stop
                         self._condition.notify_all()
         except BaseException as error:  # The readers would wait forever after a panic in native code.
-            failure = str(error)
+            failure = InputError if isinstance(error, InputError) else DataUnavailableError, str(error)
         with self._condition:
             self._failure = failure
             self._condition.notify_all()
@@ -94,6 +96,8 @@ def _follow_downloads(downloads: list[_Download], stop: int) -> Iterator[float]:
 def download_range(file: RemoteFile, start: int, stop: int) -> bytes:
     try:
         content = b"".join(file.read_blocks(start, stop)) if start < stop else b""
+    except InputError:
+        raise
     except Exception as error:
         raise DataUnavailableError(str(error)) from None
     if len(content) < stop - start:

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from functools import lru_cache
 from urllib.parse import SplitResult, urlsplit
 
-from pyarrow import fs
+from pyarrow import NativeFile, fs
 
 from detnewton.errors import InputError
 from detnewton.readers.errors import DataUnavailableError
@@ -72,8 +72,12 @@ class _ArrowStore(FileStore):
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
         block_bytes = _LOCAL_BLOCK_BYTES if self.is_local else _BLOCK_BYTES
         with _translate_arrow_errors(), self._filesystem.open_input_file(file.path) as source:
+            self._check_encoding(source)
             for offset in range(start, stop, block_bytes):
                 yield memoryview(source.read_at(min(block_bytes, stop - offset), offset))
+
+    def _check_encoding(self, source: NativeFile) -> None:
+        """Raise `InputError` if the store would send other bytes than the stored ones, whose size it lists."""
 
     @_translate_arrow_errors()
     def write_file(self, path: str, content: bytes) -> None:
@@ -106,6 +110,15 @@ class _GcsStore(_ArrowStore):
         if self._lister is None:
             return self._list_entries(path, is_recursive=True)[path]
         return super().list_directory(path) | dict.fromkeys(self._lister.list_subdirectories(path))
+
+    def _check_encoding(self, source: NativeFile) -> None:
+        metadata = source.metadata()
+        is_gzip = b"gzip" in metadata.get("Content-Encoding", b"").lower()
+        if is_gzip and b"no-transform" not in metadata.get("Cache-Control", b"").lower():
+            raise InputError(
+                "it has Content-Encoding: gzip, so GCS decompresses it and serves no byte ranges: upload it "
+                "without that encoding, with a name such as NAME.csv.gz if it is compressed"
+            )
 
 
 class _LocalStore(_ArrowStore):

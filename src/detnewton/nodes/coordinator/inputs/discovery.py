@@ -8,7 +8,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.snapshot_pattern import get_time_scale, matches_pattern
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_child_paths, mask_numbers, sort_by_numbers
-from detnewton.nodes.coordinator.inputs.table_window import is_partition_complete, iterate_partitions
+from detnewton.nodes.coordinator.inputs.table_window import PartitionCompletion, iterate_partitions
 
 
 def find_newest_snapshot(
@@ -16,11 +16,10 @@ def find_newest_snapshot(
 ) -> tuple[str, int] | None:
     """Return the name and logical time of the newest snapshot that has `marker`, if that time exceeds `above`."""
     log = open_table_log(location.root)
+    completion = PartitionCompletion(log, location, pattern, marker) if log else None
 
     def is_complete(name: str) -> bool:
-        return (
-            is_partition_complete(log, location, name, pattern, marker) if log else has_marker(location, name, marker)
-        )
+        return completion.is_complete(name) if completion else has_marker(location, name, marker)
 
     for name, logical_time in iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern):
         if above is not None and logical_time <= above:

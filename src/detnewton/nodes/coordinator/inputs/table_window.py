@@ -1,29 +1,43 @@
 """The snapshots of a table: its partitions at one version, and the evidence that one is complete. All calls block."""
 
 import re
+import time
 from collections.abc import Iterator
-from datetime import UTC
-from functools import cache
-from urllib.parse import quote
+from datetime import datetime
+from functools import cache, cached_property
+from itertools import islice, takewhile
+from urllib.parse import quote, unquote
 
-from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests, has_marker
-from detnewton.datasets.partitions import create_partition_filter
-from detnewton.datasets.table_logs.base import TableLog, translate_log_errors
+from detnewton.datasets.listing import DataLocation, compute_change_digest, compute_site_digests
+from detnewton.datasets.partitions import create_partition_filter, parse_partition_values
+from detnewton.datasets.table_formats import list_if_readable
+from detnewton.datasets.table_logs.base import LoggedFile, TableLog, translate_log_errors
 from detnewton.datasets.table_logs.roots import build_table_entries, is_metadata_uri
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.snapshot_pattern import list_prefix_patterns, matches_pattern, parse_logical_time
+from detnewton.formats.snapshot_pattern import (
+    format_snapshot_name,
+    get_time_scale,
+    list_prefix_patterns,
+    matches_pattern,
+    parse_logical_time,
+)
 from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
-from detnewton.row_filter.values import convert_to_datetime
+from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.stores.locations import resolve_uri
+
+_REFERENCE_PARTITION_COUNT = 24
+"""The past partitions whose write times show whether a table's names are ahead of the clock."""
 
 
 def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
     """Yield the name and the logical time of each partition that matches `pattern`, newest first."""
     prefixes = list_prefix_patterns(pattern)
-    keys = [prefix.rpartition("/")[2].partition("=")[0] for prefix in prefixes]
+    components = [prefix[len(parent) :].lstrip("/") for parent, prefix in zip(["", *prefixes], prefixes, strict=False)]
+    keys = [component.partition("=")[0] for component in components]
     if not set(keys) <= set(log.partition_keys):
         raise InputError(f"snapshot_pattern {pattern!r} must consist of the partition keys {log.partition_keys}")
 
@@ -33,47 +47,96 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         index, value = len(values) - 1, values[-1]
         if value is None or (parent := format_name(values[:-1]) if index else "") is None:
             return None
-        spellings = _list_time_spellings(str(value)) if keys[index] in log.temporal_keys else []
-        texts = [quote(text, " :+") for text in (str(value), *spellings)]
+        texts = [quote(str(value), " :+")]
         if type(value) is int:
             texts.insert(prefixes[index].endswith("%N"), f"{value:02d}")
+        elif isinstance(instant := log.parse_value(keys[index], value), datetime):
+            # One table can spell a time in several ways, and each must give the same name.
+            text = format_snapshot_name(components[index].partition("=")[2], int(instant.timestamp()))
+            texts = [text] if text and log.parse_value(keys[index], unquote(text)) == instant else texts
         candidates = (f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts)
         return next((name for name in candidates if matches_pattern(prefixes[index], name)), None)
 
+    # A text key is excluded because its padding is optional, and `2027-3-9` sorts after `2027-3-10`.
     directives = "".join(re.findall("%(.)", prefixes[0])).replace("F", "Ymd")
+    is_number = keys[0] in log.numeric_keys and directives and "YmdHMS".startswith(directives)
     with translate_log_errors():
         batches = log.iterate_value_batches(keys)
-        is_chronological = directives and "YmdHMS".startswith(
-            directives
-        )  # The first key's values then sort as its times.
-        for batch in batches if is_chronological else [set().union(*batches)]:
+        for batch in batches if is_number or keys[0] in log.temporal_keys else [set().union(*batches)]:
             names = filter(None, map(format_name, batch))
-            times = {name: time for name in names if (time := parse_logical_time(pattern, name)) is not None}
+            times = {name: seconds for name in names if (seconds := parse_logical_time(pattern, name)) is not None}
             yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
 
 
-def _list_time_spellings(text: str) -> list[str]:
-    """Return a timestamp as Spark, earlier releases of `deltalake` and later ones log it. One table can have all."""
-    if ":" not in text:
-        return []
-    time = convert_to_datetime(text).astimezone(UTC).replace(tzinfo=None)
-    return [time.isoformat(" "), time.isoformat(" ", "microseconds"), f"{time.isoformat('T', 'microseconds')}Z"]
+def has_partition_marker(log: TableLog, location: DataLocation, name: str, marker: str) -> bool:
+    """Search the directories with the partition's values, below the table's directory or Iceberg's `data`."""
+    if is_metadata_uri(root := str(location.root)):
+        return False
+    store, path = resolve_uri(root)
+
+    def has_marker(directory: str, values: dict[str, object]) -> bool:
+        if not values:
+            return store.find_file(f"{directory}/{marker}") is not None
+        return any(
+            has_marker(f"{directory}/{child}", {other: value for other, value in values.items() if other != key})
+            for child, file in list_if_readable(store.list_directory, directory).items()
+            for key, text in parse_partition_values(f"{child}/").items()
+            if file is None and key in values and log.parse_value(key, text) == values[key]
+        )
+
+    values = {key: log.parse_value(key, text) for key, text in log.parse_snapshot(name).values.items()}
+    with translate_read_errors(f"marker {marker} of partition {name!r}"):
+        return has_marker(f"{path}/{name}", {}) or has_marker(path, values) or has_marker(f"{path}/data", values)
 
 
-def has_partition_marker(location: DataLocation, name: str, marker: str) -> bool:
-    """Only a root that is the table's directory can have one."""
-    root = str(location.root)
-    return not is_metadata_uri(root) and has_marker(DataLocation(root), name, marker)
-
-
-def is_partition_complete(log: TableLog, location: DataLocation, name: str, pattern: str, marker: str) -> bool:
+class PartitionCompletion:
     """A commit is atomic, but a stream adds to an hour in many commits, until it has begun the next hour."""
-    if not marker or location.completion == "job-commit":
-        return True
-    if has_partition_marker(location, name, marker):
-        return True
-    logical_time = parse_logical_time(pattern, name)
-    return logical_time is not None and any(other > logical_time for _, other in iterate_partitions(log, pattern))
+
+    def __init__(self, log: TableLog, location: DataLocation, pattern: str, marker: str) -> None:
+        self._log, self._location, self._pattern, self._marker = log, location, pattern, marker
+        self._list_files = cache(self._read_files)
+
+    def is_complete(self, name: str) -> bool:
+        if self._list_files(name) == []:
+            return False
+        if not self._marker or self._location.completion == "job-commit":
+            return True
+        if (logical_time := parse_logical_time(self._pattern, name)) is not None:
+            later = takewhile(lambda item: item[1] > logical_time, iterate_partitions(self._log, self._pattern))
+            if any(self._has_begun(other) for other, _ in later):
+                return True
+        return has_partition_marker(self._log, self._location, name, self._marker)
+
+    def _has_begun(self, name: str) -> bool:
+        """A row that was written before its partition's time is misdated, and shows no progress of the stream."""
+        if not (files := self._list_files(name)):
+            return False
+        start_time = self._parse_start_time(name)
+        return any(file.write_time >= start_time for file in files) or self._is_ahead_of_clock
+
+    @cached_property
+    def _is_ahead_of_clock(self) -> bool:
+        """Whether rows are usually written before their partition's time, as with keys in an undeclared time zone."""
+        now, partitions = time.time(), iterate_partitions(self._log, self._pattern)
+        past_names = (name for name, _ in partitions if self._parse_start_time(name) <= now)
+        early_row_excess = sum(
+            (file.row_count or file.byte_count) * (1 if file.write_time < self._parse_start_time(name) else -1)
+            for name in islice(past_names, _REFERENCE_PARTITION_COUNT)
+            for file in self._list_files(name) or ()
+        )
+        return early_row_excess >= 0
+
+    def _parse_start_time(self, name: str) -> int:
+        """Return the Unix time that the components of `name` before any counter state, or else 0."""
+        prefixes = [prefix for prefix in list_prefix_patterns(self._pattern) if not get_time_scale(prefix)]
+        return (parse_logical_time(prefixes[-1], "/".join(name.split("/")[: len(prefixes)])) or 0) if prefixes else 0
+
+    def _read_files(self, name: str) -> list[LoggedFile] | None:
+        """Return the files that have rows, or None if a retrain of the partition would be refused with the cause."""
+        try:
+            return self._log.select_files(name, None)[1]
+        except InputError:
+            return None
 
 
 def resolve_partition(

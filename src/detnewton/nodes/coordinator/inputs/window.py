@@ -29,8 +29,8 @@ from detnewton.nodes.coordinator.inputs.snapshots import (
     SnapshotInspector,
 )
 from detnewton.nodes.coordinator.inputs.table_window import (
+    PartitionCompletion,
     has_partition_marker,
-    is_partition_complete,
     iterate_partitions,
     resolve_partition,
 )
@@ -112,7 +112,7 @@ def list_window(
 
     def resolve_snapshot(name: str) -> Snapshot:
         assert log is not None
-        if spec.settings.label_marker and not has_partition_marker(inspector.location, name, marker):
+        if spec.settings.label_marker and not has_partition_marker(log, inspector.location, name, marker):
             error_type = InputError if config.trust_listing else IncompleteSnapshotError
             raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
         traces_compactions = not config.trust_listing
@@ -126,10 +126,11 @@ def list_window(
         newest = named
     elif log:
         newest = resolve_snapshot(spec.snapshot)
-        if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
+        if not PartitionCompletion(log, inspector.location, pattern, marker).is_complete(spec.snapshot):
             raise IncompleteSnapshotError(
-                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet; if one commit writes "
-                'a whole partition, set snapshots.completion = "job-commit"'
+                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet (rows that are deleted, "
+                "or were written before their partition's time in snapshot_pattern, do not count); if one commit "
+                'writes a whole partition, set snapshots.completion = "job-commit"'
             )
     elif config.trust_listing:
         if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):

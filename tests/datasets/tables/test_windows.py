@@ -1,0 +1,138 @@
+"""The order of a table's partitions, their markers, and the evidence that one is complete."""
+
+import time
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from pyiceberg.catalog import load_catalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.datasets.listing import DataLocation
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.window import list_window
+from testing.tables import create_iceberg_table, create_rows
+
+HOURS = [datetime(2027, 3, 1, hour, tzinfo=UTC) for hour in (8, 9, 10)]
+PATTERN = "key=%Y-%m-%dT%H"
+
+
+def create_keyed_rows(key, row_count):
+    return create_rows(0, 0, row_count).append_column("key", pa.array([key] * row_count))
+
+
+def write_delta(directory, row_counts):
+    """Commit each key's rows, and return the root."""
+    for key, row_count in row_counts.items():
+        write_deltalake(directory, create_keyed_rows(key, row_count), partition_by=["key"], mode="append")
+    return directory
+
+
+def write_iceberg(directory, row_counts):
+    catalog = load_catalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
+    catalog.create_namespace("ads")
+    table = catalog.create_table("ads.clicks", create_keyed_rows(next(iter(row_counts)), 1).schema)
+    table.update_spec().add_identity("key").commit()
+    for key, row_count in row_counts.items():
+        table.append(create_keyed_rows(key, row_count))
+    root = Path(table.location().removeprefix("file://"))
+    (root / "metadata/version-hint.text").write_text(table.metadata_location.rpartition("/")[2])
+    return root
+
+
+def list_names(root, name, marker="", **settings):
+    spec = RetrainSpec(snapshot=name, manifest=[], settings=TrainingSettings(window=3, **settings))
+    return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(root)), spec, marker).snapshots]
+
+
+def find_complete_name(root, pattern=PATTERN, **fields):
+    newest = find_newest_snapshot(DataLocation(str(root), **fields), "_SUCCESS", pattern, None)
+    return newest and newest[0]
+
+
+def format_hours(offsets):
+    """Return the keys of the hours at `offsets` from now. A positive offset is over half an hour ahead."""
+    now = datetime.fromtimestamp(time.time(), UTC)
+    return [f"{now + timedelta(hours=offset + 0.5 * (offset > 0)):%Y-%m-%dT%H}" for offset in offsets]
+
+
+@pytest.mark.parametrize("write_table", [write_delta, write_iceberg])
+def test_window_of_a_timestamp_key_has_every_spelling(tmp_path, write_table):
+    root = write_table(tmp_path, dict.fromkeys(HOURS, 5))
+    for spelling in "T{:02d}:00:00", " {:02d}:00", "T{:02d}:00:00Z", "T{:02d}:00:00+00:00", " {:02d}%3A00%3A00":
+        names = list_names(root, "key=2027-03-01" + spelling.format(10))
+        assert [name[15:17] for name in names] == ["10", "09", "08"], spelling
+
+
+@pytest.mark.parametrize("write_table", [write_delta, write_iceberg])
+def test_window_of_unpadded_dates_is_chronological(tmp_path, write_table):
+    root = write_table(tmp_path, {f"2027-3-{day}": 5 for day in range(8, 13)})
+    assert list_names(root, "key=2027-3-12") == ["key=2027-3-12", "key=2027-3-11", "key=2027-3-10"]
+
+
+@pytest.mark.parametrize("write_table", [write_delta, write_iceberg])
+@pytest.mark.parametrize(("keys", "name"), [([8, 9, 10], "key=010"), (HOURS, "key=2027-03-01T10")])
+def test_marker_is_found_in_the_writers_directory(tmp_path, write_table, keys, name):
+    root = write_table(tmp_path, dict.fromkeys(keys, 5))
+    directories = sorted({path.parent for path in root.rglob("*.parquet")})
+    for directory in directories:
+        (directory / "_FINAL").touch()
+    assert len(list_names(root, name, "_FINAL", label_marker="_FINAL")) == 3
+    next(directory for directory in directories if "9" in directory.name).joinpath("_FINAL").unlink()
+    assert len(list_names(root, name, "_FINAL", label_marker="_FINAL")) == 2
+
+
+def test_marker_of_another_text_with_an_equal_number_does_not_count(tmp_path):
+    write_delta(tmp_path, {"9": 5, "09": 5})
+    (tmp_path / "key=9/_SUCCESS").touch()
+    assert find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", "key=%N", None, {"key=9"}) is None
+
+
+@pytest.mark.parametrize("write_table", [write_delta, write_iceberg])
+@pytest.mark.parametrize("future_offsets", [[], [1], [2, 3], [600_000, 600_001]])
+def test_future_rows_complete_no_hour(tmp_path, write_table, future_offsets):
+    complete_key, open_key, *future_keys = format_hours([-2, -1, *future_offsets])
+    root = write_table(tmp_path, {complete_key: 50, open_key: 20} | dict.fromkeys(future_keys, 1))
+    assert find_complete_name(root) == f"key={complete_key}"
+
+
+def test_future_row_completes_no_hour_when_its_time_has_come(tmp_path):
+    complete_key, open_key, misdated_key = format_hours([-4, -3, -1])
+    write_delta(tmp_path, {complete_key: 50, open_key: 20, misdated_key: 1})
+    commit = tmp_path / f"_delta_log/{2:020d}.json"
+    start, _, rest = commit.read_text().partition('"modificationTime":')
+    commit.write_text(f'{start}"modificationTime":{int(rest[:13]) - 2 * 3_600_000}{rest[13:]}')
+    assert find_complete_name(tmp_path) == f"key={complete_key}"
+    write_delta(tmp_path, {misdated_key: 10})
+    assert find_complete_name(tmp_path) == f"key={open_key}"
+
+
+@pytest.mark.parametrize("write_table", [write_delta, write_iceberg])
+def test_keys_of_a_zone_ahead_of_utc_complete_each_other(tmp_path, write_table):
+    keys = format_hours([7, 8, 9])
+    assert find_complete_name(write_table(tmp_path, dict.fromkeys(keys, 5))) == f"key={keys[1]}"
+
+
+def test_partition_whose_rows_are_all_deleted_is_no_evidence(tmp_path):
+    table = create_iceberg_table(tmp_path)
+    for hour, row_count in (1, 50), (2, 20), (23, 1):
+        table.append(create_rows(hour, hour, row_count))
+    [task] = table.scan(row_filter="hour = 23").plan_files()
+    pq.write_table(pa.table({"file_path": [task.file.file_path], "pos": [0]}), path := tmp_path / "deletes.parquet")
+    delete_file = DataFile.from_args(
+        content=DataFileContent.POSITION_DELETES,
+        file_path=str(path),
+        file_format=FileFormat.PARQUET,
+        partition=task.file.partition,
+        record_count=1,
+        file_size_in_bytes=path.stat().st_size,
+    )
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as update:
+        update.append_data_file(delete_file)
+    assert find_complete_name(table.metadata_location, "hour=%N") == "hour=1"
+    assert find_complete_name(table.metadata_location, "hour=%N", completion="job-commit") == "hour=2"

@@ -1,0 +1,266 @@
+"""The same rows, in each container, physical type and spelling, are selected as DuckDB selects them."""
+
+import csv
+import random
+from datetime import UTC, date, datetime, timedelta, timezone
+from decimal import Decimal
+from functools import partial
+from urllib.parse import quote
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from pyiceberg.catalog import load_catalog
+from pyiceberg.transforms import DayTransform, HourTransform, IdentityTransform, MonthTransform, YearTransform
+
+from detnewton.errors import InputError
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.settings import DataSettings
+from testing.models import build_model
+from testing.tables import assert_optimum, create_rows, train_model
+
+MODEL = build_model(feature_names=["x"], coefficients=[1.0], intercept=0.0)
+HOURS = [datetime(2026, 12, 31, 23), datetime(2027, 3, 1), *(datetime(2027, 3, 9, hour) for hour in (7, 10))]
+HOURS += [datetime(2027, 3, 10, 9), datetime(2027, 10, 2, 20)]
+KEYS = {
+    "time": pa.array(HOURS, pa.timestamp("us")),
+    "distant_time": pa.array([datetime(1600, 1, 1), *HOURS[:3], datetime(9999, 12, 31)], pa.timestamp("us")),
+    "date": pa.array(sorted({time.date() for time in HOURS})),
+    "integer": pa.array([-3, 0, 2, 9, 10, 100]),
+    "decimal": pa.array(map(Decimal, ["-0.75", "0.50", "2.25", "9.00", "10.50"]), pa.decimal128(6, 2)),
+    "text": pa.array(["007", "7", "10", "2027-03-01", "2027-03-01T00:00", "de", "it's"]),
+}
+TIME_LITERALS = [
+    lambda time: f"{time:%Y-%m-%d %H:%M:%S}",
+    lambda time: time.isoformat(),
+    lambda time: f"{time.isoformat(timespec='microseconds')}Z",
+    lambda time: str(time.date()),
+]
+SPELLINGS = {
+    "time": {
+        "space": str,
+        "polars": partial(datetime.isoformat, timespec="microseconds"),
+        "spark": lambda time: f"{time.isoformat(timespec='milliseconds')}Z",
+        "offset": lambda time: time.replace(tzinfo=UTC).astimezone(timezone(timedelta(hours=-8))).isoformat(),
+        "bigquery": "{} UTC".format,
+        "slashes": "{:%Y/%m/%d %H:%M:%S}".format,
+        "month_first": "{:%m/%d/%Y %H:%M}".format,
+    },
+    "date": {
+        "iso": str,
+        "unpadded": "{:%Y-%-m-%-d}".format,
+        "compact": "{:%Y%m%d}".format,
+        "day_first": "{:%d.%m.%Y}".format,
+        "month_name": "{:%d-%b-%Y}".format,
+    },
+    "integer": {"plain": str, "padded": "{:03d}".format, "widened": "{}.0".format},
+    "decimal": {"plain": str, "shortest": lambda number: str(float(number))},
+    "text": {"plain": str},
+}
+UNPARSED_SPELLINGS = {"month_first", "day_first", "month_name"}
+PHYSICAL_TYPES = {
+    "time": [pa.timestamp("s"), pa.timestamp("ms"), pa.timestamp("ns"), pa.timestamp("us", "Asia/Tokyo")],
+    "distant_time": [pa.timestamp("ms"), pa.timestamp("us", "UTC")],
+    "date": [pa.date32(), pa.date64()],
+    "integer": [pa.int8(), pa.int64(), pa.float32(), pa.decimal128(20, 0)],
+    "decimal": [pa.decimal128(6, 2), pa.decimal256(40, 4), pa.float64()],
+    "text": [pa.string(), pa.large_string(), pa.dictionary(pa.int32(), pa.string())],
+}
+
+
+def create_keyed_rows(kind):
+    keys = pa.concat_arrays([KEYS[kind], pa.nulls(1, KEYS[kind].type)])
+    rows = create_rows(0, 0, 40 * len(keys)).drop_columns("hour")
+    return rows.append_column("key", keys.take(np.arange(len(rows)) % len(keys)))
+
+
+def generate_conditions(values, count=30):
+    """Yield conditions with plain quoted literals, each with the same one whose literals state their type."""
+    generator = random.Random(0)
+
+    def generate_literal():
+        value = generator.choice(values)
+        if isinstance(value, date):
+            spellings = TIME_LITERALS if isinstance(value, datetime) else [str, "{} 00:00:00".format]
+            return (text := f"'{generator.choice(spellings)(value)}'"), f"TIMESTAMP {text}"
+        if isinstance(value, str):
+            return (text := "'{}'".format(value.replace("'", "''"))), f"TEXT {text}"
+        return f"'{value}'", str(value)
+
+    templates = [f"key {operator} {{}}" for operator in ("=", "<>", "<", "<=", ">", ">=")]
+    templates += ["key BETWEEN {} AND {}", "key IN ({}, {})", "key NOT IN ({}, {})", "NOT ({} < key AND x > 0)"]
+    for index in range(count):
+        template = templates[index % len(templates)] + generator.choice(["", "", " OR key IS NULL", " OR y > 1"])
+        yield [template.format(*texts) for texts in zip(generate_literal(), generate_literal(), strict=True)]
+
+
+def select_rows(rows, where):
+    with duckdb.connect(config={"threads": 1, "enable_external_access": False}) as connection:
+        connection.register("clicks", rows)
+        return connection.sql(f"SELECT x, y, label FROM clicks WHERE {where}").to_arrow_table()
+
+
+def assert_selection(location, rows, where):
+    """The log loss depends on each selected row."""
+    expected = select_rows(rows, where)
+    if not len(expected):
+        with pytest.raises(InputError, match=r"\bno (row|selected)|selects no"):
+            evaluate_files(MODEL, str(location), DataSettings(where=where))
+        return
+    metrics = evaluate_files(MODEL, str(location), DataSettings(where=where))
+    margins = expected["x"].to_numpy() * (1 - 2 * expected["label"].to_numpy())
+    assert metrics.row_count == len(expected), where
+    assert metrics.log_loss == pytest.approx(np.logaddexp(0, margins).mean(), rel=1e-6), where
+
+
+def assert_typed_selections(location, rows):
+    for conditions in generate_conditions(rows["key"].drop_null().unique().to_pylist()):
+        for where in conditions:
+            assert_selection(location, rows, where)
+
+
+def write_csv(directory, rows, spell):
+    with (directory / "rows.csv").open("w") as file:
+        cells = (row | {"key": "" if row["key"] is None else spell(row["key"])} for row in rows.to_pylist())
+        csv.writer(file).writerows([rows.column_names, *(row.values() for row in cells)])
+    return directory
+
+
+def write_directories(directory, rows, spell):
+    keys = rows["key"].to_pylist()
+    for key in set(keys):
+        name = "__HIVE_DEFAULT_PARTITION__" if key is None else quote(spell(key), safe="")
+        (directory / f"key={name}").mkdir()
+        part = rows.filter([other == key for other in keys]).drop_columns("key")
+        pq.write_table(part, directory / f"key={name}/part.parquet")
+    return directory
+
+
+def write_parquet(directory, rows, **options):
+    pq.write_table(rows, directory / "rows.parquet", **options)
+    return directory
+
+
+def write_arrow(directory, rows):
+    pyarrow.feather.write_feather(rows, directory / "rows.arrow")
+    return directory
+
+
+def write_delta(directory, rows):
+    write_deltalake(directory, rows, partition_by=["key"])
+    return directory
+
+
+def write_iceberg(directory, rows, source="key", transform=None):
+    catalog = load_catalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
+    catalog.create_namespace("ads")
+    table = catalog.create_table("ads.clicks", rows.schema)
+    table.update_spec().add_field(source, transform or IdentityTransform(), "key").commit()
+    table.append(rows)
+    return table.metadata_location
+
+
+@pytest.mark.parametrize("write_rows", [write_parquet, write_arrow])
+@pytest.mark.parametrize(("kind", "data_type"), [(k, t) for k in KEYS for t in PHYSICAL_TYPES[k]], ids=str)
+def test_physical_types(tmp_path, write_rows, kind, data_type):
+    rows = create_keyed_rows(kind)
+    assert_typed_selections(write_rows(tmp_path, rows.set_column(3, "key", rows["key"].cast(data_type))), rows)
+
+
+@pytest.mark.parametrize("has_arrow_schema", [False, True])
+def test_int96_timestamps(tmp_path, has_arrow_schema):
+    rows = create_keyed_rows("distant_time")
+    write_parquet(tmp_path, rows, use_deprecated_int96_timestamps=True, store_schema=has_arrow_schema)
+    assert_typed_selections(tmp_path, rows)
+
+
+@pytest.mark.parametrize("write_rows", [write_delta, write_iceberg])
+@pytest.mark.parametrize("kind", SPELLINGS)
+def test_partition_keys_of_tables(tmp_path, write_rows, kind):
+    rows = create_keyed_rows(kind)
+    assert_typed_selections(write_rows(tmp_path, rows), rows)
+
+
+@pytest.mark.parametrize(
+    ("transform", "expression"),
+    [
+        (HourTransform(), "date_trunc('hour', key)"),
+        (DayTransform(), "date_trunc('day', key)::TIMESTAMP"),
+        (MonthTransform(), "date_trunc('month', key)::TIMESTAMP"),
+        (YearTransform(), "year(key)"),
+    ],
+    ids=str,
+)
+def test_iceberg_time_transforms(tmp_path, transform, expression):
+    rows = create_keyed_rows("time")
+    location = write_iceberg(tmp_path, rows.rename_columns({"key": "time"}), "time", transform)
+    expected = duckdb.from_arrow(rows).project(f"x, y, label, {expression} AS key").to_arrow_table()
+    assert_typed_selections(location, expected)
+
+
+@pytest.mark.parametrize("write_rows", [write_csv, write_directories])
+@pytest.mark.parametrize(("kind", "spelling"), [(kind, name) for kind in SPELLINGS for name in SPELLINGS[kind]])
+def test_untyped_spellings(tmp_path, write_rows, kind, spelling):
+    """A refusal names a remedy, which then selects the expected rows."""
+    write_rows(tmp_path, rows := create_keyed_rows(kind), SPELLINGS[kind][spelling])
+    remedy = {"integer": "omit the quotes", "decimal": "omit the quotes", "text": "write TEXT"}.get(kind, "TIMESTAMP")
+    for plain_where, typed_where in generate_conditions(KEYS[kind].to_pylist()):
+        if spelling in UNPARSED_SPELLINGS:
+            for where in plain_where, typed_where:
+                with pytest.raises(InputError, match=r"column 'key'.* where cannot compare the text"):
+                    evaluate_files(MODEL, str(tmp_path), DataSettings(where=where))
+            continue
+        assert_selection(tmp_path, rows, typed_where)
+        refusal = None
+        try:
+            assert_selection(tmp_path, rows, plain_where)
+        except InputError as error:
+            refusal = str(error)
+        assert refusal is None or remedy in refusal
+
+
+@pytest.mark.parametrize("write_rows", [write_csv, write_directories])
+@pytest.mark.parametrize(
+    ("kind", "where"),
+    [
+        ("date", "key BETWEEN '2027-03-01' AND '2027-03-09'"),
+        ("time", "key >= '2027-03-09 10:00:00' OR key < '2027-03-01'"),
+        ("integer", "key IN ('2', '10') OR key = '-3'"),
+        ("text", "key IN ('de', '10') OR key > 'e'"),
+    ],
+)
+def test_untyped_cells_in_the_spelling_of_the_literal_are_not_refused(tmp_path, write_rows, kind, where):
+    assert_selection(write_rows(tmp_path, rows := create_keyed_rows(kind), str), rows, where)
+
+
+def test_month_first_dates_of_a_csv_file_are_not_ordered_as_text(tmp_path):
+    write_csv(tmp_path, create_keyed_rows("date"), "{:%m/%d/%Y}".format)
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="key = '03/09/2027'")).row_count == 40
+    with pytest.raises(InputError, match="write both as '2026-01-31 08:00:00' to compare times"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(where="key >= '03/09/2027'"))
+
+
+def test_two_csv_columns_of_times_are_compared_by_value(tmp_path):
+    lines = [f"{hour},{hour % 2},2027-03-01T{hour:02d}:30:00,2027-03-01 07:00:00" for hour in range(10)]
+    (tmp_path / "rows.csv").write_text("\n".join(["x,label,start,stop", *lines, ""]))
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="start < stop")).row_count == 7
+
+
+@pytest.mark.parametrize(
+    "write_rows",
+    [
+        partial(write_parquet, use_deprecated_int96_timestamps=True),
+        write_arrow,
+        partial(write_csv, spell=datetime.isoformat),
+        partial(write_directories, spell=datetime.isoformat),
+        write_delta,
+        write_iceberg,
+    ],
+)
+def test_every_container_gives_the_same_model(tmp_path, write_rows):
+    rows, where = create_keyed_rows("distant_time"), "key > TIMESTAMP '2027-03-01 00:00:00' OR key IS NULL"
+    assert_optimum(train_model(write_rows(tmp_path, rows), where=where), select_rows(rows, where))
