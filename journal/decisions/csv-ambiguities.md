@@ -14,8 +14,8 @@ because a table that really has both marks was left without a working option.
 `--decimal .` now leaves a column alone whose first rows show a decimal comma; each of its cells must show its own mark. That is the missing
 remedy. The cost is that a few rows of a table with both marks need the option, even if the whole table did not.
 
-An unused column counts only if its first rows are all numbers and the delimiter is not a comma, because `"3,17"` is also a list of ids.
-In a comma-delimited file, a decimal comma that is only in an excluded column therefore still goes unnoticed.
+An unused column counts if its first rows are all numbers. `"3,17"` may also be a list of ids, but
+[ignoring it](../bugs/readers/thousands-point-beside-an-excluded-decimal-comma.md) gave wrong values, so between commas it is taken for one only if another column shows decimal points.
 
 ## Backslashes
 

@@ -26,4 +26,4 @@ The layouts in `tests/readers/test_table_metadata.py` follow public descriptions
 - Each parent takes one listing instead of two probes. On S3 that is more requests once a parent has over 2,000 entries.
 - A process reads each version of a list once.
 - A partial copy of a directory must not include the list of the whole.
-- A log above a keyless directory, under an unknown name above the input, or under an unknown name with a leading `.`, is not found.
+- A log under an unknown name is not found above the input, or if that name has a leading `.`.

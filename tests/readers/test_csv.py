@@ -403,3 +403,11 @@ def test_stated_point_settles_a_file_with_both_decimal_marks(tmp_path):
     assert read_rows(file, ["income", "price"], decimal=".") == [(45.629, 11.87), (48.202, 12.1)]
     with pytest.raises(InputError, match="'1,520', whose separator may be"):
         read_rows(write_file(tmp_path, "x\tlabel\n11,87\t0\n1,520\t1\n"), decimal=".")
+
+
+def test_points_beside_an_unused_column_of_decimal_commas_need_the_option(tmp_path):
+    file = write_file(tmp_path, 'x,price,label\n45.300,"3,17",1\n2.125,"4,50",0\n')
+    with pytest.raises(InputError, match=r"'price' has a decimal comma.*--decimal"):
+        read_rows(file)
+    assert read_rows(file, decimal=",") == [(45300, 1), (2125, 0)]
+    assert read_rows(file, decimal=".") == [(45.3, 1), (2.125, 0)]

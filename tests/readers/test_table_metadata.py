@@ -39,6 +39,20 @@ def test_table_with_a_log_is_refused_at_any_depth(tmp_path, directory, name):
         list_paths(tmp_path / directory)
 
 
+@pytest.mark.parametrize(
+    "name",
+    ["_delta_log/0.json", ".hoodie/hoodie.properties", "_spark_metadata/0", f"metadata/00001-{UUID}.metadata.json"],
+)
+def test_log_above_directories_without_keys_is_refused(tmp_path, name):
+    write_rows(tmp_path, "data/2027/03/dt=1/a.csv", "data/2027/.export/dt=1/a.csv", "metadata/notes.metadata.json")
+    assert list_paths(tmp_path / "data/2027/03/dt=1") == ["a.csv"]
+    write_rows(tmp_path, name)
+    for directory in "data/2027/03", "data/2027/03/dt=1":
+        with pytest.raises(InputError, match="removed or uncommitted rows: export"):
+            list_paths(tmp_path / directory)
+    assert list_paths(tmp_path / "data/2027/.export/dt=1") == ["a.csv"]
+
+
 def test_unexplained_directory_is_refused_until_it_is_renamed(tmp_path):
     write_rows(tmp_path, "a.csv", "_catalog/state.bin")
     with pytest.raises(InputError, match=r"_catalog may list the current files.*leading '\.'"):

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 from detnewton.concurrency.resources import count_cores
 from detnewton.datasets.partitions import create_partition_filter
 from detnewton.datasets.snapshots import DataFile, find_files, get_snapshot_uri, resolve_uri
-from detnewton.datasets.table_logs.roots import find_current_files, split_table_uri
+from detnewton.datasets.table_logs.roots import detect_table_format, find_current_files, split_table_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.settings import TrainingSettings
@@ -70,9 +70,13 @@ def prepare_source(
             return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
         except AmbiguousEscapeError:  # The parts have every column, whereas a worker reads only those in use.
             shutil.rmtree(scratch_path)
+    # The directory of one file of a table cannot be the root, whose snapshots would be the table's partitions.
     if not store.is_local:
-        return Source(*_split_uri(location, path, snapshot.count("/") + 1), files)
-    if scratch_name == name:
+        root, snapshot = _split_uri(location, path, component_count := snapshot.count("/") + 1)
+        if detect_table_format(root) and path.count("/") > component_count:
+            root, snapshot = _split_uri(location, path, component_count + 1)
+        return Source(root, snapshot, files)
+    if scratch_name == name and not detect_table_format(os.path.dirname(path)):
         return Source(os.path.dirname(path), name, files)
     scratch_path.symlink_to(path)
     return Source(str(scratch_directory), scratch_name, files)

@@ -114,6 +114,14 @@ def find_files(uri: str) -> list[DataFile]:
     return files
 
 
+def check_remote_ancestors(uri: str) -> None:
+    """Raise `InputError` if the directory `uri` of an object store is inside a table. A local listing checks that."""
+    store, path = resolve_uri(uri)
+    if not store.is_local:
+        with _translate_listing_errors(path):
+            table_formats.check_ancestors(store, path)
+
+
 def describe_file(directory_uri: str, path: str, size: int, version: str, is_splittable: bool = True) -> DataFile:
     """Return a file that was listed elsewhere. An empty `path` is `directory_uri` itself.
 

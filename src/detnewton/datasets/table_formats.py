@@ -8,11 +8,13 @@ import os
 import posixpath
 import re
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 
 import msgspec
 
 from detnewton.datasets.file_lists import check_file_list, find_file_lists
 from detnewton.errors import InputError
+from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import FileFormat, is_auxiliary, is_hidden, is_tool_directory
 from detnewton.readers.stores.data_file import DataFile, Directory, FileStore
@@ -24,11 +26,13 @@ _MARKERS = {
     ".hoodie_partition_metadata.parquet": "an Apache Hudi table",
     "_spark_metadata": "the output of a Spark streaming query",
 }
+_LOG_DIRECTORIES = "_delta_log", ".hoodie", "_spark_metadata"
 _TABLE_ADVICE = {
     "a Delta Lake table": ", or name the table itself as the input or snapshots.root",
     "an Apache Iceberg table": ", or name its current metadata file or iceberg://CATALOG/NAMESPACE.TABLE",
 }
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz")
+_ICEBERG_VERSION = re.compile(r"(v\d+|\d+-[0-9a-f-]+)(\.gz)?\.metadata\.json(\.gz)?")
 _METADATA_DIRECTORY = re.compile(
     r"metadata|manifests?|_(.*[-_.])?(metadata|manifests?|log|versions|transactions|commits|snapshots)", re.IGNORECASE
 )
@@ -139,6 +143,25 @@ def check_parents(store: FileStore, directory: str, files: Collection[DataFile],
         for file_list in find_file_lists(entries).values():
             paths = {resolved + file.path.removeprefix(directory): file for file in files}
             check_file_list(file_list, f"{resolved}/{child}".rstrip("/"), paths)
+    if store.is_local:  # For an object store, the commands and the leader do it once, instead of in every listing.
+        check_ancestors(store, root)
+
+
+def check_ancestors(store: FileStore, directory: str) -> None:
+    """Probe for known logs, because a distant ancestor may have any other content. Tables ignore hidden directories."""
+
+    def check_log(path: str) -> None:
+        parent, _, name = path.rpartition("/")
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            entries = store.list_directory(path)
+            check_entry_names(parent, [name])
+            check_entry_names(path, list(filter(_ICEBERG_VERSION.fullmatch, entries)))
+
+    paths = []
+    while (parts := directory.rpartition("/"))[0] and not is_hidden(parts[2]):
+        directory = parts[0]
+        paths += [f"{directory}/{name}" for name in (*_LOG_DIRECTORIES, *["metadata"] * (parts[2] == "data"))]
+    list(map_in_threads(check_log, paths, 1 if store.is_local else max(len(paths), 1)))
 
 
 def find_uncommitted_names(directory: Directory) -> set[str]:

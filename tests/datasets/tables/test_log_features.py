@@ -211,6 +211,26 @@ def test_delta_checkpoints_give_the_files_of_the_library(tmp_path, layout):
     assert [(path / file.path).exists() for file in files] == [True] * 3
 
 
+def test_one_file_of_a_table_is_a_plain_file(tmp_path):
+    write_deltalake(tmp_path / "table", rows := ROWS.drop_columns("hour"))
+    [path] = (tmp_path / "table").glob("*.parquet")
+    assert_optimum(train_model(path), rows)
+    with run_azure_emulator() as bucket:
+        for file in filter(Path.is_file, (tmp_path / "table").rglob("*")):
+            bucket.put_object(str(file.relative_to(tmp_path)), file.read_bytes())
+        assert_optimum(train_model(bucket.format_uri(f"table/{path.name}")), rows)
+
+
+def test_remote_directory_without_a_key_inside_a_table_is_refused():
+    with run_azure_emulator() as bucket:
+        for name in "table/_delta_log/0.json", "table/2027/03/a.csv", "table/2027/03/_SUCCESS":
+            bucket.put_object(name, b"x,label\n1,0\n")
+        with pytest.raises(InputError, match="belongs to a Delta Lake table"):
+            find_current_files(bucket.format_uri("table/2027/03"))
+        with pytest.raises(InputError, match="belongs to a Delta Lake table"):
+            list_files(bucket.format_uri("table/2027"), "03")
+
+
 def test_delta_table_in_azure(tmp_path):
     with run_azure_emulator() as bucket:
         for path in filter(Path.is_file, append_hours(tmp_path / "table", [1, 2]).rglob("*")):

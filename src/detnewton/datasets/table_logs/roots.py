@@ -7,7 +7,7 @@ from urllib.parse import unquote
 import xxhash
 
 from detnewton.datasets.partitions import PartitionFilter
-from detnewton.datasets.snapshots import find_files
+from detnewton.datasets.snapshots import check_remote_ancestors, find_files
 from detnewton.datasets.table_logs.base import (
     WHOLE_TABLE,
     LoggedFile,
@@ -92,7 +92,9 @@ def locate_table_file(root: str, entry: FileEntry) -> DataFile:
 def find_current_files(uri: str, can_match: PartitionFilter | None = None) -> list[DataFile]:
     """Return the files of a table's latest version, or `find_files` of any other `uri`."""
     if not (parts := split_table_uri(uri)) or not (log := open_table_log(parts[0])):
-        return find_files(uri)
+        if (files := find_files(uri))[0].path != resolve_uri(uri)[1]:
+            check_remote_ancestors(uri)
+        return files
     if not (entries := build_table_entries(log.select_files(parts[1], can_match)[1])):
         raise InputError(f"snapshot {parts[1]!r} has no rows in version {log.version} of the table")
     return [locate_table_file(parts[0], entry) for entry in entries]

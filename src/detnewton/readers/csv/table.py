@@ -29,8 +29,9 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
     header = read_header(file, dialect)
     columns = dict(zip(header.names, zip(*header.sample_rows, strict=True), strict=False))
     evidence = {name: collect_evidence(cells) for name, cells in columns.items()}
-    # Between commas, a cell such as "3,17" is more likely a list, so only a column in numeric use counts.
-    comma_names = (name for name in columns if header.delimiter != "," and list_decimals(evidence[name]) == [","])
+    # Between commas, a cell such as "3,17" may be a list. It is taken for one if another column has decimal points.
+    has_lists = header.delimiter == "," and ["."] in map(list_decimals, evidence.values())
+    comma_names = (name for name in columns if not has_lists and list_decimals(evidence[name]) == [","])
     comma_name = next((name for name in comma_names if _has_only_numbers(columns[name], ",")), None)
     text_format = TextFormat(header.delimiter, dialect.decimal or None, evidence, comma_name)
     content = msgspec.json.encode(text_format, order="sorted")

@@ -6,10 +6,12 @@ from collections.abc import Callable, Iterable, Iterator
 
 from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.snapshots import get_snapshot_uri, list_snapshots
+from detnewton.errors import InputError
 from detnewton.formats.snapshot_pattern import (
     escape_literal,
     format_snapshot_name,
     get_unit_seconds,
+    is_wrapping,
     list_prefix_patterns,
     matches_pattern,
     parse_logical_time,
@@ -20,6 +22,7 @@ UnlistedHandler = Callable[[str, str], None]
 """Receives each directory of snapshots, such as a date's, that is omitted for a persistent error, and the cause."""
 
 _NUMBER = re.compile("[0-9]+")
+_KEYLESS_FIELD = re.compile(r"%[a-zA-Z][-_./ ](%[mdHMS])([^%/]*)\Z")
 _MAX_CYCLE_SECONDS = 366 * 86400
 
 
@@ -56,13 +59,19 @@ def is_persistent_error(error: Exception) -> bool:
 
 
 def iterate_snapshots(
-    location: DataLocation, pattern: str, before: str = "", on_unlisted: UnlistedHandler | None = None
+    location: DataLocation,
+    pattern: str,
+    before: str = "",
+    on_unlisted: UnlistedHandler | None = None,
+    *,
+    is_derived: bool = False,
 ) -> Iterator[tuple[str, int]]:
     """Yield the name and logical time of each snapshot, or of each that is older than the snapshot `before`.
 
     A parent directory is listed only when the iteration reaches it, if its path states its order.
+    If the pattern `is_derived` from one name, raise `InputError` where the listed names contradict it.
     """
-    for name in _iterate_matches(location, list_prefix_patterns(pattern), [""], before, on_unlisted):
+    for name in _iterate_matches(location, list_prefix_patterns(pattern), [""], before, on_unlisted, is_derived):
         if (logical_time := parse_logical_time(pattern, name)) is not None:
             yield name, logical_time
 
@@ -105,8 +114,26 @@ def sort_by_numbers(names: Iterable[str]) -> list[str]:
     return sorted(names, key=lambda name: (list(map(int, _NUMBER.findall(name))), name), reverse=True)
 
 
+def _check_keyless_field(prefix: str, path: str, pattern: str) -> None:
+    """Raise `InputError` if `path` has a number that is no time where `prefix` ends in a time field without a key."""
+    if not (match := _KEYLESS_FIELD.search(prefix)) or is_wrapping(prefix):
+        return
+    head, tail = pattern[: match.start(1)], pattern[match.end(1) :]
+    if parse_logical_time(prefix, path) is None and matches_pattern(f"{head}%N{match[2]}", path):
+        raise InputError(
+            f"the last number of {path!r} is no field of a time, so that of its siblings may be an id too; set "
+            f"snapshot_pattern (--snapshot-pattern) to '{head}ID{tail}' with the id, or to "
+            f"'{head}%0{match[1][1]}{tail}' if the others are times"
+        )
+
+
 def _iterate_matches(
-    location: DataLocation, prefixes: list[str], parents: list[str], before: str, on_unlisted: UnlistedHandler | None
+    location: DataLocation,
+    prefixes: list[str],
+    parents: list[str],
+    before: str,
+    on_unlisted: UnlistedHandler | None,
+    is_derived: bool = False,
 ) -> Iterator[str]:
     """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together."""
     prefix, *deeper_prefixes = prefixes
@@ -114,12 +141,16 @@ def _iterate_matches(
     groups: dict[int | None, list[str]] = defaultdict(list)
     for parent in parents:
         for path in list_child_paths(location, parent, on_unlisted):
+            if is_derived:
+                _check_keyless_field(prefix, path, prefixes[-1])
             if matches_pattern(prefix, path):
                 groups[parse_logical_time(prefix, path)].append(path)
     for logical_time in sorted(groups, key=lambda key: key or 0, reverse=True):
         if limit is not None and logical_time is not None and logical_time >= limit + bool(deeper_prefixes):
             continue
         if deeper_prefixes:
-            yield from _iterate_matches(location, deeper_prefixes, groups[logical_time], before, on_unlisted)
+            yield from _iterate_matches(
+                location, deeper_prefixes, groups[logical_time], before, on_unlisted, is_derived
+            )
         else:
             yield from groups[logical_time]

@@ -22,6 +22,7 @@ def list_snapshot_range(
         validate_name("snapshot", name)
     if (log := open_table_log(location.root)) and not (pattern or bounds):
         raise InputError("the snapshots of a table need a first or a last name, or the pattern (--snapshot-pattern)")
+    is_derived = not pattern
     pattern = pattern or (derive_pattern(bounds[0]) if bounds else _derive_root_pattern(location))
     if pattern is None:
         raise InputError(
@@ -32,7 +33,7 @@ def list_snapshot_range(
     if is_wrapping(pattern):
         raise InputError(f"the names of the pattern {pattern!r} recur, so they have no order; list them (--snapshots)")
     first_time, last_time = (None if name is None else _parse_bound(pattern, name) for name in (first, last))
-    series = iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern)
+    series = iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern, is_derived=is_derived)
     items = takewhile(lambda item: first_time is None or item[1] >= first_time, series)
     return SnapshotList([name for name, time in items if last_time is None or time <= last_time][::-1], pattern)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
@@ -142,6 +143,11 @@ def list_window(
         newest = cached_snapshots[spec.snapshot]
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    if config.has_root and not (named or log):
+        for prefix, uri in inspector.location.get_snapshot_uris(spec.snapshot).items():
+            # A snapshot that is one file has an empty path, and a site that is down or suspended has no entry.
+            if any(entry.path and entry.path.startswith(prefix) for entry in newest.files.entries):
+                check_remote_ancestors(uri)
     # The absence of a marker means nothing if the writer does not write any.
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
@@ -210,7 +216,8 @@ def _iterate_older_snapshots(
     if spec.settings.window == 1:
         return iter(())
     if parse_logical_time(pattern, spec.snapshot) is not None:
-        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted)
+        is_derived = pattern == derive_pattern(spec.snapshot)  # A stored request does not say whether it was declared.
+        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted, is_derived=is_derived)
     if not pattern:
         cause = f"the name {spec.snapshot!r} alone does not give it"
     elif not is_wrapping(pattern):
