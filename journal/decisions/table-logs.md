@@ -22,7 +22,7 @@ traced through the log, so that a compaction is no correction.
 
 The library parses every statistic. The replay reads five fields of the checkpoint, takes `numRecords` from the start of the statistics, and keeps the
 last three versions. It was the second choice, because it duplicates a part of the protocol; tests compare its files and vectors with the library's.
-`deltalake` still gives the version, the protocol and the schema.
+`deltalake` gave the version, the protocol and the schema, until the replay [took those over](../bugs/readers/table-log-ignores-the-stores-settings.md).
 
 ## Listing an Iceberg table
 

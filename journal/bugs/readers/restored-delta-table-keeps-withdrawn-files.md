@@ -13,4 +13,4 @@ contiguous, so withdrawing an earlier one withdraws the last one too. The cache 
 **Test.** `test_delta_files_equal_the_librarys_after_restores` and
 `test_delta_correction_with_the_version_of_a_withdrawn_compaction_is_a_correction`.
 
-**Cost.** One to four more metadata requests for each listing. The time was not measured.
+**Cost.** One to three metadata requests validate the cache for each listing. The time was not measured.

@@ -39,6 +39,16 @@ def map_schema(schema: pa.Schema, mapping: bytes) -> FlatSchema:
     return FlatSchema(pa.schema(fields, schema.metadata), paths, struct_types)
 
 
+def list_column_names(mapping: bytes) -> set[str]:
+    """Return the table's columns, with a struct as its fields."""
+
+    def iterate_names(columns: Iterable[MappedColumn]) -> Iterator[str]:
+        for column in columns:
+            yield from [f"{column.name}.{name}" for name in iterate_names(column.children)] or [column.name]
+
+    return set(iterate_names(decode_value(zlib.decompress(mapping), list[MappedColumn])))
+
+
 def _is_struct(field: pa.Field) -> bool:
     return pa.types.is_struct(field.type) and not is_vector(field.type)
 

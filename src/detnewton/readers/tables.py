@@ -8,6 +8,7 @@ from dataclasses import replace
 from fnmatch import fnmatchcase
 from functools import partial
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -16,13 +17,14 @@ from detnewton.datasets.snapshots import DataFile, list_directory_files
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
+from detnewton.formats.splits import FileMetadata
 from detnewton.model.cell_text import fold_name
 from detnewton.model.struct_fields import FieldPath, FlatSchema, flatten_schema, get_column
 from detnewton.model.vectors import find_length, is_vector
 from detnewton.objective.column_patterns import match_names
 from detnewton.readers.arrow.batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.readers.arrow.vectors import find_vector_length
-from detnewton.readers.column_mapping import map_schema
+from detnewton.readers.column_mapping import list_column_names, map_schema
 from detnewton.readers.concatenation import check_single_file, check_single_parquet_file
 from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.csv.table import open_csv, read_text_format, restore_text_table
@@ -74,7 +76,7 @@ def open_table(
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
     table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
-    table = add_partition_columns(table, file.metadata)
+    table = add_partition_columns(table, _add_null_columns(file.metadata, dialect))
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -90,6 +92,16 @@ def open_table(
     dense_lengths = {name: length for name, length in lengths.items() if name not in long_names | id_names}
     adapted = _adapt_table(table, table, dense_lengths, null_names)
     return replace(adapted, sparse_lengths={name: lengths[name] for name in sparse_names})
+
+
+def _add_null_columns(metadata: FileMetadata | None, dialect: CsvDialect) -> FileMetadata | None:
+    """A table's column of `where` is a constant null in the files that were written before it was added."""
+    if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
+        return metadata
+    filter_names, values = set(map(fold_name, list_filter_columns(dialect.row_filter))), metadata.partition_values
+    names = sorted(list_column_names(metadata.column_mapping) - dict(values).keys())
+    nulls = ((name, None) for name in names if fold_name(name) in filter_names)
+    return msgspec.structs.replace(metadata, partition_values=(*values, *nulls))
 
 
 def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[str] | None) -> bool:

@@ -194,7 +194,6 @@ def test_delta_checkpoints_give_the_files_of_the_library(tmp_path, layout):
     (log / "_last_checkpoint").write_text(json.dumps({"version": 4, "size": len(actions)}))
     for version in range(4):
         (log / f"{version:020d}.json").unlink()
-    table = open_table_log(str(path))
     if layout == "parts":
         for index, part in (1, actions[:2]), (2, actions[2:]):
             pq.write_table(part, log / f"{4:020d}.checkpoint.{index:010d}.{2:010d}.parquet")
@@ -204,7 +203,7 @@ def test_delta_checkpoints_give_the_files_of_the_library(tmp_path, layout):
         (log / "_sidecars").mkdir()
         checkpoint.rename(log / "_sidecars/a.parquet")
         (log / f"{4:020d}.checkpoint.{uuid.UUID(int=1)}.json").write_text('{"sidecar": {"path": "a.parquet"}}\n')
-    files = sorted(table.select_files("all", None)[1])
+    files = sorted(open_table_log(str(path)).select_files("all", None)[1])
     assert [(*file[:3], dict(file.metadata.partition_values)["name"]) for file in files] == sorted(
         (unquote(item["path"]), item["size_bytes"], item["num_records"], item["partition.name"]) for item in expected
     )
@@ -229,6 +228,39 @@ def test_remote_directory_without_a_key_inside_a_table_is_refused():
             find_current_files(bucket.format_uri("table/2027/03"))
         with pytest.raises(InputError, match="belongs to a Delta Lake table"):
             list_files(bucket.format_uri("table/2027"), "03")
+
+
+@pytest.mark.parametrize("mode", ["none", "name"])
+def test_delta_column_of_spark_vectors(tmp_path, mode):
+    element_types = {"type": pa.int8(), "size": pa.int32(), "indices": pa.list_(pa.int32())}
+    vector_type = pa.struct(element_types | {"values": pa.list_(pa.float64())})
+    vectors = pa.array([{"type": 1, "values": [row["x"], row["y"]]} for row in ROWS.to_pylist()], vector_type)
+    write_deltalake(tmp_path, pa.table({"features": vectors, "label": ROWS["label"]}))
+    metadata = DeltaTable(tmp_path).metadata()
+    schema = json.loads(DeltaTable(tmp_path).schema().to_json())
+    schema["fields"][0]["type"] = {"type": "udt", "class": "VectorUDT", "sqlType": schema["fields"][0]["type"]}
+    for field in schema["fields"]:
+        field["metadata"] = {"delta.columnMapping.physicalName": field["name"]}
+    configuration = {"delta.columnMapping.mode": mode}
+    action = {"id": metadata.id, "schemaString": json.dumps(schema), "configuration": configuration}
+    write_second_commit(tmp_path, {"metaData": action | {"partitionColumns": []}})
+    assert_optimum(train_model(tmp_path), ROWS.rename_columns({"x": "features[0]", "y": "features[1]"}))
+
+
+def test_delta_log_with_a_gap_is_not_read_at_the_version_before_it(tmp_path):
+    assert len(find_current_files(str(append_hours(tmp_path, [1])))) == 1
+    append_hours(tmp_path, [2, 3])
+    (tmp_path / f"_delta_log/{1:020d}.json").unlink()
+    with pytest.raises(DetnewtonError, match="lacks commit 1 of version 2"):
+        find_current_files(str(tmp_path))
+
+
+@pytest.mark.parametrize("mode", ["name", "id"])
+def test_delta_protocol_and_metadata_come_from_a_checkpoint(tmp_path, mode):
+    write_delta_table(tmp_path, {"delta.columnMapping.mode": mode})
+    DeltaTable(tmp_path).create_checkpoint()
+    (tmp_path / f"_delta_log/{0:020d}.json").unlink()
+    assert_optimum(train_model(tmp_path / "hour=1"), ROWS)
 
 
 def test_delta_table_in_azure(tmp_path):

@@ -10,13 +10,14 @@ from deltalake import write_deltalake
 from msgspec import UNSET
 from pyiceberg.catalog import load_catalog
 from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
-from pyiceberg.types import StringType
+from pyiceberg.types import DoubleType, StringType
 
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
+from testing.commands import run_command
 from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
 
@@ -102,11 +103,57 @@ def test_delta_column_that_left_the_schema_is_no_feature(tmp_path):
     assert_optimum(model, rows)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="where refuses a file that predates one of its columns")
 def test_where_reads_an_added_column_as_null_in_earlier_files(tmp_path):
     write_deltalake(tmp_path, create_keyed_rows(["a"]).drop_columns("key"))
     write_deltalake(tmp_path, create_keyed_rows(["a", "b"]), mode="append", schema_mode="merge")
     assert count_rows(tmp_path, "key IS NULL OR key = 'a'") == 600
+    assert train_model(tmp_path, where="KEY <> 'a'").row_count == 300
+    with pytest.raises(InputError, match="column 'other' of where is missing"):
+        count_rows(tmp_path, "other IS NULL")
+
+
+def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path):
+    table = write_iceberg_table(tmp_path, create_keyed_rows(range(20)), BucketTransform(2), "b")
+    table.update_spec().remove_field("b").commit()
+    table.update_spec().add_field("key", BucketTransform(4), "b").commit()
+    table.append(create_keyed_rows(range(20)))
+    with pytest.raises(InputError, match=r"has an earlier partition spec, without \['b'\]"):
+        count_rows(f"{table.metadata_location}/b=1")
+    assert count_rows(table.metadata_location) == 12000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's own type gives the precision of a comparison")
+def test_where_compares_a_promoted_float_as_a_double(tmp_path):
+    table = write_iceberg_table(
+        tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]), "identity"
+    )
+    table.update_schema().update_column("f", DoubleType()).commit()
+    table.append(create_keyed_rows([1]).append_column("f", [np.ones(300)]))
+    assert count_rows(table.metadata_location, "f > 0.1") == 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal key beyond int64 is text")
+def test_where_compares_a_long_decimal_key_with_a_quoted_number(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows([Decimal(3), Decimal(10**20 + 1)]), partition_by=["key"])
+    assert count_rows(tmp_path, "key > '2'") == 600
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a fractional decimal key is a float")
+def test_decimal_key_is_a_category(tmp_path):
+    write_deltalake(tmp_path / "table", create_keyed_rows(DECIMALS), partition_by=["key"])
+    assert train_model(tmp_path / "table", categorical=("key",)).row_count == 900
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kept column has the type of the first file")
+@pytest.mark.parametrize("is_key", [False, True])
+def test_predict_keeps_an_added_column_and_a_key_with_nulls(tmp_path, is_key):
+    if is_key:
+        write_deltalake(tmp_path / "table", create_keyed_rows([None, "a"]), partition_by=["key"])
+    else:
+        write_deltalake(tmp_path / "table", create_keyed_rows(["a"]).drop_columns("key"))
+        write_deltalake(tmp_path / "table", create_keyed_rows(["a"]), mode="append", schema_mode="merge")
+    MODEL.save(tmp_path / "model.json")
+    assert run_command("predict", tmp_path / "model.json", tmp_path / "table", "--keep", "key").returncode == 0
 
 
 def test_evaluation_by_a_whole_struct_names_a_field(tmp_path):

@@ -1,4 +1,4 @@
-"""Delta Lake tables. `deltalake` gives the version, the protocol and the schema."""
+"""Delta Lake tables."""
 
 import base64
 import json
@@ -8,12 +8,11 @@ import zlib
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
-from urllib.parse import parse_qsl, unquote, urlencode, urlsplit
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from deltalake import DeltaTable
 from pyroaring import BitMap64
 
 from detnewton.datasets.table_logs.base import (
@@ -23,15 +22,15 @@ from detnewton.datasets.table_logs.base import (
     convert_decimal,
     resolve_logged_path,
 )
-from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, DeltaState, load_state
+from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, load_state
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.errors import DataUnavailableError
-from detnewton.readers.stores.data_file import FileStore
 from detnewton.readers.stores.locations import resolve_uri
 
+_MAX_READER_VERSION = 3
 _READER_FEATURES = {
     *("columnMapping", "deletionVectors", "timestampNtz", "typeWidening"),
     *("v2Checkpoint", "vacuumProtocolCheck", "variantType"),
@@ -53,22 +52,26 @@ _BITMAP_MAGIC = struct.pack("<i", 1681511377)
 class DeltaLog(TableLog):
     def __init__(self, root: str, version: str | None) -> None:
         store, path = resolve_uri(root)
-        uri, options = (path, None) if store.is_local else _translate_uri(root, store, path)
-        table = DeltaTable(uri, None if version is None else int(version), options)
-        if features := set(table.protocol().reader_features or ()) - _READER_FEATURES:
+        self._log = DeltaDirectory(store, f"{path}/_delta_log")
+        self._state = state = load_state(self._log, None if version is None else int(version))
+        if state.protocol is None or state.metadata is None:
+            raise DataUnavailableError(f"{self._log.path} has no protocol or no metadata at version {state.version}")
+        if (reader_version := state.protocol.min_reader_version) > _MAX_READER_VERSION:
+            raise InputError(f"the Delta table needs the unsupported reader version {reader_version}")
+        if features := set(state.protocol.reader_features or ()) - _READER_FEATURES:
             raise InputError(f"the Delta table needs the unsupported reader features {sorted(features)}")
-        metadata, schema = table.metadata(), json.loads(table.schema().to_json())
-        self.version, self.partition_keys = str(table.version()), metadata.partition_columns
-        columns = list(_map_columns(schema, metadata.configuration.get("delta.columnMapping.mode", "none").lower()))
+        schema = json.loads(state.metadata.schema_string)
+        self.version, self.partition_keys = str(state.version), state.metadata.partition_columns or []
+        mode = (state.metadata.configuration or {}).get("delta.columnMapping.mode") or "none"
+        columns = list(_map_columns(schema, mode.lower()))
         self._root, self._mapping = root, encode_column_mapping(columns)
         stored_names = {column.name: column.stored_names[0] for column in columns}
-        stored_keys = tuple(stored_names.get(key, key) for key in self.partition_keys)
+        self._stored_keys = {key: stored_names.get(key, key) for key in self.partition_keys}
         self._types = {field["name"]: field["type"] for field in schema["fields"]}
         self.temporal_keys = tuple(
             key for key in self.partition_keys if self._types[key].startswith(("date", "timestamp"))
         )
         self.numeric_keys = tuple(key for key in self.partition_keys if self._types[key].startswith(_NUMERIC_TYPES))
-        self._log = DeltaDirectory(store, f"{path}/_delta_log", stored_keys)
 
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         files = []
@@ -102,14 +105,14 @@ class DeltaLog(TableLog):
         return replacements[version]
 
     @cached_property
-    def _state(self) -> DeltaState:
-        return load_state(self._log, int(self.version))
-
-    @cached_property
     def _files(self) -> pa.Table:
+        """The live files, with the text of each partition key in the column `partition.KEY`."""
         files = self._state.files
-        names = zip(self._log.stored_keys, self.partition_keys, strict=True)
-        return files.rename_columns({f"partition.{stored}": f"partition.{key}" for stored, key in names})
+        for key, stored_key in self._stored_keys.items():
+            files = files.append_column(
+                f"partition.{key}", pc.map_lookup(files["partition_values"], stored_key, "first")
+            )
+        return files.drop_columns("partition_values")
 
     def _select_files(self, selection: PartitionSelection) -> pa.Table:
         files = self._files
@@ -131,7 +134,7 @@ class DeltaLog(TableLog):
         return _VALUE_PARSERS.get(self._types[key].partition("(")[0], str)(text) if text else None
 
     def _read_deletion_vector(self, vector: dict[str, Any]) -> np.ndarray:
-        """Return the deleted rows. `deltalake` can only read the vectors of the whole table at once."""
+        """Return the deleted rows."""
         text = vector["pathOrInlineDv"]
         if vector["storageType"] == "i":
             content = _decode_z85(text)
@@ -151,35 +154,14 @@ class DeltaLog(TableLog):
         return np.array(BitMap64.deserialize(content[4:]).to_array(), np.int64)
 
 
-def _translate_uri(root: str, store: FileStore, path: str) -> tuple[str, dict[str, str]]:
-    """Return the URI and the options with which `deltalake` reaches the table that Arrow's URI `root` names."""
-    uri = urlsplit(root)
-    if uri.scheme == "s3":
-        return f"s3://{path}", store.get_client_options()
-    if uri.scheme in ("gs", "gcs") and not (uri.query or uri.username):
-        return f"gs://{path}", {}
-    if uri.scheme not in ("abfs", "abfss"):
-        raise InputError(
-            f"a Delta table needs a path, an s3 or abfs URI, or a gs URI without options, got {uri.scheme}"
-        )
-    query, host = dict(parse_qsl(uri.query)), uri.netloc.rpartition("@")[2]
-    options = {"account_name": host.partition(".")[0]}
-    if not host.endswith(".core.windows.net"):
-        scheme = "http" if query.pop("enable_tls", "") == "false" else "https"
-        options = {
-            "account_name": str(uri.username),
-            "endpoint": f"{scheme}://{host}/{uri.username}",
-            "allow_http": "true",
-        }
-    return f"az://{path}", options | ({"sas_token": urlencode(query)} if "sig" in query else {})
-
-
 def _decode_z85(text: str) -> bytes:
     return base64.b85decode(text.translate(_Z85_TO_BASE85))
 
 
 def _map_columns(data_type: Any, mode: str) -> Iterator[MappedColumn]:
     """Only the mode `id` matches by field id. In `none`, the schema still decides which columns belong to the table."""
+    if isinstance(data_type, dict) and "sqlType" in data_type:
+        data_type, mode = data_type["sqlType"], "none"  # The fields of Spark's user-defined types are not mapped.
     for field in data_type.get("fields", ()) if isinstance(data_type, dict) else ():
         field_id = field["metadata"]["delta.columnMapping.id"] if mode == "id" else None
         stored_name = field["name"] if mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]

@@ -7,10 +7,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from pyiceberg.catalog import load_catalog
+from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.conversions import from_bytes
 from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestFile
 from pyiceberg.partitioning import PartitionField
+from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
@@ -18,6 +20,7 @@ from pyiceberg.transforms import BucketTransform, VoidTransform, YearTransform
 from pyiceberg.types import BinaryType, DecimalType, FixedType, UUIDType
 
 from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
+from detnewton.datasets.table_logs.iceberg_io import StoreFileIO
 from detnewton.errors import InputError
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
@@ -49,8 +52,10 @@ def load_table(root: str) -> Table:
         raise InputError("an Iceberg table that is neither local nor in S3 needs iceberg://CATALOG/NAMESPACE.TABLE")
     if not path.endswith(".metadata.json"):
         path = _find_current_metadata(store, f"{path}/metadata")
-    properties = {f"s3.{key.replace('_', '-')}": value for key, value in store.get_client_options().items()}
-    return StaticTable.from_metadata(path if store.is_local else f"s3://{path}", properties)
+    io = StoreFileIO(root)
+    location = path if store.is_local else f"s3://{path}"
+    metadata = FromInputFile.table_metadata(io.new_input(location))
+    return StaticTable(("static-table", location), metadata, location, io, NoopCatalog("static-table"))
 
 
 def _find_current_metadata(store: FileStore, directory: str) -> str:
@@ -87,6 +92,8 @@ class IcebergLog(TableLog):
             raise InputError(f"snapshot id {version} of the Iceberg table has expired")
         self.version = str(self._snapshot.snapshot_id) if self._snapshot else ""
         self._schema = table.schema()
+        specs = [*(spec for _, spec in sorted(table.specs().items())), table.spec()]
+        self._latest_fields = {field.name: field for spec in specs for field in spec.fields}
         self._spec_fields = {
             spec_id: {index: field for index, field in enumerate(spec.fields) if self._is_current(field)}
             for spec_id, spec in table.specs().items()
@@ -206,10 +213,12 @@ class IcebergLog(TableLog):
         }
 
     def _is_current(self, field: PartitionField) -> bool:
-        """An earlier spec keeps its fields after their source column is dropped, or another column takes their name."""
+        """An earlier spec keeps its fields after their source column is dropped, or another field takes their name."""
         column_ids = {column.name: column.field_id for column in self._schema.fields}
+        latest = self._latest_fields[field.name]
         return (
             not isinstance(field.transform, VoidTransform)
+            and (field.source_id, field.transform) == (latest.source_id, latest.transform)
             and self._schema.find_column_name(field.source_id) is not None
             and column_ids.get(field.name, field.source_id) == field.source_id
         )

@@ -30,10 +30,6 @@ class FileStore(ABC):
 
     is_local = False
 
-    def get_client_options(self) -> dict[str, str]:
-        """Return the endpoint and the credentials for another library's client, under the names of `object_store`."""
-        return {}
-
     @abstractmethod
     def find_file(self, path: str) -> "DataFile | None":
         """Return None if `path` is absent or a directory."""

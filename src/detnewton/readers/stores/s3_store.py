@@ -76,16 +76,6 @@ class _S3Store(FileStore):
         self._credentials: S3Credential | None = None
         self._lock = threading.Lock()
 
-    def get_client_options(self) -> dict[str, str]:
-        with self._use_client() as client:
-            config = client.objects.config
-            options = {"endpoint": str(config["endpoint"]), "region": str(config["region"]), "allow_http": "true"}
-            if str(config["skip_signature"]).lower() == "true":
-                return options | {"skip_signature": "true", "anonymous": "true"}
-            current = self._get_credentials()
-        options |= {"access_key_id": current["access_key_id"], "secret_access_key": current["secret_access_key"]}
-        return options | ({"session_token": token} if (token := current.get("token")) else {})
-
     def find_file(self, path: str) -> DataFile | None:
         try:
             with self._use_client() as client:
