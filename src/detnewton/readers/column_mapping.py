@@ -15,7 +15,7 @@ from detnewton.model.vectors import is_vector
 class MappedColumn(msgspec.Struct, frozen=True, array_like=True):
     name: str
     field_id: int | None
-    """None if the table has no ids. The column is then matched by its stored name, in any case."""
+    """None if the table matches the column by its stored name, in any case."""
     stored_names: tuple[str, ...]
     """They identify the column in a file without field ids."""
     children: tuple["MappedColumn", ...]
@@ -37,6 +37,16 @@ def map_schema(schema: pa.Schema, mapping: bytes) -> FlatSchema:
     if not fields:
         raise InputError("none of its columns has a field id or a mapped name of the table's schema")
     return FlatSchema(pa.schema(fields, schema.metadata), paths, struct_types)
+
+
+def list_column_names(mapping: bytes) -> set[str]:
+    """Return the table's columns, with a struct as its fields."""
+
+    def iterate_names(columns: Iterable[MappedColumn]) -> Iterator[str]:
+        for column in columns:
+            yield from [f"{column.name}.{name}" for name in iterate_names(column.children)] or [column.name]
+
+    return set(iterate_names(decode_value(zlib.decompress(mapping), list[MappedColumn])))
 
 
 def _is_struct(field: pa.Field) -> bool:

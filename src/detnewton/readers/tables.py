@@ -8,6 +8,7 @@ from dataclasses import replace
 from fnmatch import fnmatchcase
 from functools import partial
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -16,13 +17,14 @@ from detnewton.datasets.snapshots import DataFile, list_directory_files
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
+from detnewton.formats.splits import FileMetadata
 from detnewton.model.cell_text import fold_name
 from detnewton.model.struct_fields import FieldPath, FlatSchema, flatten_schema, get_column
 from detnewton.model.vectors import find_length, is_vector
 from detnewton.objective.column_patterns import match_names
 from detnewton.readers.arrow.batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.readers.arrow.vectors import find_vector_length
-from detnewton.readers.column_mapping import map_schema
+from detnewton.readers.column_mapping import list_column_names, map_schema
 from detnewton.readers.concatenation import check_single_file, check_single_parquet_file
 from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.csv.table import open_csv, read_text_format, restore_text_table
@@ -30,7 +32,7 @@ from detnewton.readers.deleted_rows import omit_deleted_rows
 from detnewton.readers.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
-from detnewton.readers.parquet.pages import ParquetLayout, SpanPages
+from detnewton.readers.parquet.pages import ParquetLayout, SpanPages, open_parquet_reader
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.readers.table_file import (
@@ -74,7 +76,7 @@ def open_table(
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
     table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
-    table = add_partition_columns(table, file.metadata)
+    table = add_partition_columns(table, _add_null_columns(file.metadata, dialect))
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -90,6 +92,16 @@ def open_table(
     dense_lengths = {name: length for name, length in lengths.items() if name not in long_names | id_names}
     adapted = _adapt_table(table, table, dense_lengths, null_names)
     return replace(adapted, sparse_lengths={name: lengths[name] for name in sparse_names})
+
+
+def _add_null_columns(metadata: FileMetadata | None, dialect: CsvDialect) -> FileMetadata | None:
+    """A table's column of `where` is a constant null in the files that were written before it was added."""
+    if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
+        return metadata
+    filter_names, values = set(map(fold_name, list_filter_columns(dialect.row_filter))), metadata.partition_values
+    names = sorted(list_column_names(metadata.column_mapping) - dict(values).keys())
+    nulls = ((name, None) for name in names if fold_name(name) in filter_names)
+    return msgspec.structs.replace(metadata, partition_values=(*values, *nulls))
 
 
 def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[str] | None) -> bool:
@@ -236,7 +248,7 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         return
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
-        reader = _open_parquet_reader(
+        reader = open_parquet_reader(
             source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
         )
         field_paths = _name_columns(file, reader.schema_arrow).paths
@@ -245,17 +257,10 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
             yield get_column(batch, field_paths, name)
 
 
-def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
-    """`pq.ParquetFile` is avoided because it builds an index of all column names each time it is opened."""
-    reader = pq.ParquetReader()
-    reader.open(source, page_checksum_verification=True, **options)
-    return reader
-
-
 def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     """Return a reader of the metadata, and the file's last bytes, which need not be read again."""
     with pa.BufferReader(tail := read_tail(file)) as source:
-        reader = _open_parquet_reader(source)
+        reader = open_parquet_reader(source)
     check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail
 
@@ -295,7 +300,7 @@ def _open_parquet(file: DataFile) -> TableFile:
     ) -> Iterator[pa.ChunkedArray]:
         step = max(1, read_cell_count // row_count)
         with open_input() as source:
-            reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
+            reader = open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
             for start in range(0, len(names), step):
                 selected = names[start : start + step]
                 indexes = [index for name in selected for index in leaf_indexes[name]]
