@@ -7,6 +7,7 @@ from detnewton.control import commands
 from detnewton.control.admission import describe_refusal, permits_label_change
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError, LowerCoverageError, StaleRoundError
+from detnewton.control.labels import list_reserved_columns
 from detnewton.control.order import parse_snapshot
 from detnewton.control.outcomes import (
     MAX_REASON_LENGTH,
@@ -16,6 +17,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
+from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -73,7 +75,10 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if retrain.result and is_settled(draft.state, retrain, retrain.result, listing):
         report_outcome(draft, restore_result(draft, retrain))
         return
-    reserved_columns = tuple(sorted(_list_reserved_columns(draft, retrain)))
+    if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
+        report_outcome(draft, finish_attempt(draft, retrain.id, Outcome(state=RetrainState.FAILED, reason=refusal)))
+        return
+    reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
     if (result := retrain.result) and not result.shard_errors:
         is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())
@@ -85,17 +90,6 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if request.publish and attempt.origin is not Origin.RETURNED_DATA:
         _supersede_retrains(draft, retrain)
         _end_preload(draft, retrain)
-
-
-def _list_reserved_columns(draft: StateDraft, retrain: Retrain) -> set[str]:
-    """Return the labels of the other models, including those that are deleted or have not converged yet."""
-    state, request = draft.state, retrain.request
-    labels = [(name, model.label) for name, model in state.models.items()]
-    labels += state.deleted_labels.items()
-    others = (other for other in state.retrains.values() if other.attempt.state is not RetrainState.FAILED)
-    labels += [(other.request.model, other.request.settings.label) for other in others]
-    configured = draft.config.list_implied_columns(request.model, request.settings.label)
-    return configured | {label for name, label in labels if label is not None and name != request.model}
 
 
 def _supersede_retrains(draft: StateDraft, retrain: Retrain) -> None:
@@ -161,6 +155,8 @@ def fail_attempt(draft: StateDraft, command: commands.FailAttempt) -> None:
 def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, coverage: float) -> Outcome:
     """Return the outcome of an attempt whose optimizer and release gate have given `outcome`."""
     retrain = state.retrains[retrain_id]
+    time = retrain.request.snapshot.time
+    outcome = replace(outcome, logical_time=time and (time.scale, time.value), snapshot_pattern=retrain.request.pattern)
     if not retrain.request.publish:
         if outcome.state is RetrainState.REJECTED:
             outcome = replace(outcome, reason=f"converged, but the release gate would reject it: {outcome.reason}")

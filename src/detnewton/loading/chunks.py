@@ -17,13 +17,12 @@ import xxhash
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
-from detnewton.loading.holdout import compute_row_keys
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, RowRoles, hash_values
-from detnewton.numerics.sampling import sample_keys, sample_rows
+from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SegmentColumn, SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
@@ -102,8 +101,6 @@ class Segment:
     """In the split."""
     is_continued: bool = False
     """The next segment is a slice of the same span."""
-    holdout_columns: tuple[str, ...] = ()
-    """If there are any, their values choose the held-out rows, instead of `holdout_seed` and the row index."""
 
     @property
     def rows(self) -> range:
@@ -127,11 +124,7 @@ class Segment:
         """Return the labels, the weights, the offsets, which rows are held out, and which are selected."""
         with translate_read_errors(self.context):
             roles = self.roles.read_columns(self.span)
-            if self.holdout_columns and self.holdout_fraction:
-                keys = compute_row_keys(self.span, self.holdout_columns, self.span.row_count)
-                is_held_out = sample_keys(keys, self.holdout_fraction)
-            else:
-                is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+            is_held_out = sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
             return *roles, is_held_out & self.is_selected, self.is_selected
 
     def read_segment_parts(self, name: str) -> list[SegmentColumn]:
@@ -274,14 +267,14 @@ class ChunkRoles:
 class ChunkLoader:
     """Decodes the features of a chunk."""
 
-    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory, tile_row_count: int = 0) -> None:
+    def __init__(self, chunk: Chunk, roles: RowRoles | None, memory: TileMemory) -> None:
         """Without `roles`, the columns are for several models, so an invalid one is omitted and raises no error."""
         self._chunk, self._is_shared = chunk, roles is None
         self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
         if roles is None:
             zeros = np.zeros(self._row_count, bool)
             roles = RowRoles(zeros, ~zeros, zeros, zeros)
-        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory, tile_row_count)
+        self.builder = RowBlockBuilder(chunk.first_row, len(self._plan.feature_names), roles, memory)
         self._private_columns = {index for segment in chunk.segments for index in segment.plan.absent_indexes}
         """Those that may not have the file's value in every row."""
         self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
@@ -313,6 +306,7 @@ class ChunkLoader:
         for segment in self._segments:
             segment.span.retain_rows(range(0))
         indexes = self._plan.indexes
+        self._private_columns.update(self.builder.list_private_columns())
         if self._private_columns:
             indexes = {name: index for name, index in indexes.items() if index not in self._private_columns}
         hashes, conventions = self.builder.get_column_hashes().copy(), self._chunk.collect_conventions()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
@@ -29,8 +30,8 @@ from detnewton.nodes.coordinator.inputs.snapshots import (
     SnapshotInspector,
 )
 from detnewton.nodes.coordinator.inputs.table_window import (
+    PartitionCompletion,
     has_partition_marker,
-    is_partition_complete,
     iterate_partitions,
     resolve_partition,
 )
@@ -112,7 +113,7 @@ def list_window(
 
     def resolve_snapshot(name: str) -> Snapshot:
         assert log is not None
-        if spec.settings.label_marker and not has_partition_marker(inspector.location, name, marker):
+        if spec.settings.label_marker and not has_partition_marker(log, inspector.location, name, marker):
             error_type = InputError if config.trust_listing else IncompleteSnapshotError
             raise error_type(f"the directory of partition {name!r} has no {marker} file (label_marker)")
         traces_compactions = not config.trust_listing
@@ -126,10 +127,11 @@ def list_window(
         newest = named
     elif log:
         newest = resolve_snapshot(spec.snapshot)
-        if not is_partition_complete(log, inspector.location, spec.snapshot, pattern, marker):
+        if not PartitionCompletion(log, inspector.location, pattern, marker).is_complete(spec.snapshot):
             raise IncompleteSnapshotError(
-                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet; if one commit writes "
-                'a whole partition, set snapshots.completion = "job-commit"'
+                f"partition {spec.snapshot!r} has no later partition and no {marker} file yet (rows that are deleted, "
+                "or were written before their partition's time in snapshot_pattern, do not count); if one commit "
+                'writes a whole partition, set snapshots.completion = "job-commit"'
             )
     elif config.trust_listing:
         if spec.settings.label_marker and not inspector.has_marker(spec.snapshot):
@@ -141,6 +143,11 @@ def list_window(
         newest = cached_snapshots[spec.snapshot]
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    if config.has_root and not (named or log):
+        for prefix, uri in inspector.location.get_snapshot_uris(spec.snapshot).items():
+            # A snapshot that is one file has an empty path, and a site that is down or suspended has no entry.
+            if any(entry.path and entry.path.startswith(prefix) for entry in newest.files.entries):
+                check_remote_ancestors(uri)
     # The absence of a marker means nothing if the writer does not write any.
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
@@ -209,7 +216,8 @@ def _iterate_older_snapshots(
     if spec.settings.window == 1:
         return iter(())
     if parse_logical_time(pattern, spec.snapshot) is not None:
-        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted)
+        is_derived = pattern == derive_pattern(spec.snapshot)  # A stored request does not say whether it was declared.
+        return iterate_snapshots(location, pattern, spec.snapshot, on_unlisted, is_derived=is_derived)
     if not pattern:
         cause = f"the name {spec.snapshot!r} alone does not give it"
     elif not is_wrapping(pattern):
