@@ -4,12 +4,12 @@ Found by a model that wrote none of the code, testing tables and readers.
 
 **Symptom.** The window of `2027-3-12` had `2027-3-9` and `2027-3-8`.
 
-**Cause.** Manifests were read in the order of their bounds, which for text is not the order of the times.
+**Cause.** Manifests were read in the order of their bounds, which for unpadded text is not the order of the times.
 
-**Fix.** That order is used only for dates, times and numbers. The partitions of a text key are all listed, and sorted by their logical
-time.
+**Fix.** Values are compared with their numbers padded. A padded upper bound still holds, because an unpadded date that sorts before it is
+no later. A manifest with an unpadded bound is read at once. The first attempt read every manifest of a text key, which took 1.15 s instead
+of 0.17 s for one hour of 20,000 files, and grew with the table.
 
-**Test.** `test_window_of_unpadded_dates_is_chronological`.
+**Test.** `test_window_of_unpadded_dates_is_chronological` and `test_iceberg_dates_with_mixed_padding_are_ordered_across_manifests`.
 
-**Cost.** With a text key, every manifest that spans several partitions is read for a window or a schedule's check. The time was not
-measured.
+**Cost.** With an unpadded key, most manifests that span several partitions are read for each window. The time was not measured.

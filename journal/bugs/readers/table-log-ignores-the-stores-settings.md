@@ -11,8 +11,11 @@ of the URI's endpoint, a stalled request was retried after 30 s instead of 5 s, 
 version, the protocol and the schema, so the product no longer uses `deltalake`. PyIceberg gets a `FileIO` over the store, except with a
 catalog.
 
+A comparison with the earlier code on the 69 logs of delta-rs's test data showed one new refusal, of a first commit without a schema, which is
+now accepted.
+
 **Test.** `tests/readers/test_table_log_requests.py`. The timeout was checked with a stalling proxy before MinIO, and has no test of its
 own.
 
 **Cost.** A Delta table's files are replayed whenever it is opened. With a cached state, finding the latest version takes three metadata
-requests and one for each new commit. The time was not measured.
+requests and one for each new commit. Planning the next hour of 20,000 local files took 0.08 s instead of 0.06 s, in one run each.

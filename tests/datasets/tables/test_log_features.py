@@ -263,6 +263,14 @@ def test_delta_protocol_and_metadata_come_from_a_checkpoint(tmp_path, mode):
     assert_optimum(train_model(tmp_path / "hour=1"), ROWS)
 
 
+def test_delta_table_may_be_created_without_a_schema(tmp_path):
+    actions = write_delta_table(tmp_path, {})
+    write_second_commit(tmp_path, *({kind: actions[kind]} for kind in ("metaData", "add")))
+    first_actions = {"protocol": actions["protocol"]}, {"metaData": {"id": actions["metaData"]["id"]}}
+    (tmp_path / f"_delta_log/{0:020d}.json").write_text("\n".join(map(json.dumps, first_actions)))
+    assert_optimum(train_model(tmp_path), ROWS)
+
+
 def test_delta_table_in_azure(tmp_path):
     with run_azure_emulator() as bucket:
         for path in filter(Path.is_file, append_hours(tmp_path / "table", [1, 2]).rglob("*")):
@@ -298,7 +306,7 @@ def test_where_selects_the_partitions_of_both_formats(tmp_path):
     assert list_files(root, "all", where="hour = 2").digest == original.digest
 
 
-@pytest.mark.parametrize("day_format", ["%Y-%m-%d", "%d-%m-%Y"])
+@pytest.mark.parametrize("day_format", ["%Y-%m-%d", "%d-%m-%Y", "%Y-%-m-%-d"])
 def test_iceberg_partitions_are_ordered_across_overlapping_manifests(tmp_path, day_format):
     table, pattern = create_iceberg_table(tmp_path), f"dt={day_format}/hour=%H"
     table.update_schema().add_column("dt", StringType()).commit()

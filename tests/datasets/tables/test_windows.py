@@ -1,5 +1,6 @@
 """The order of a table's partitions, their markers, and the evidence that one is complete."""
 
+import random
 import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -10,11 +11,14 @@ import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.types import StringType
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator.inputs.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.nodes.coordinator.inputs.window import list_window
 from testing.tables import create_iceberg_table, create_rows
 
@@ -73,6 +77,21 @@ def test_window_of_a_timestamp_key_has_every_spelling(tmp_path, write_table):
 def test_window_of_unpadded_dates_is_chronological(tmp_path, write_table):
     root = write_table(tmp_path, {f"2027-3-{day}": 5 for day in range(8, 13)})
     assert list_names(root, "key=2027-3-12") == ["key=2027-3-12", "key=2027-3-11", "key=2027-3-10"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_iceberg_dates_with_mixed_padding_are_ordered_across_manifests(tmp_path, seed):
+    generator, table = random.Random(seed), create_iceberg_table(tmp_path)
+    table.update_schema().add_column("dt", StringType()).commit()
+    table.update_spec().add_identity("dt").commit()
+    days = [datetime(2027, month, day) for month in (1, 2, 9, 10, 12) for day in (1, 3, 9, 10, 21)]
+    texts = [day.strftime(generator.choice(["%F", "%F", "%Y-%-m-%-d", "%Y-%m-%-d"])) for day in days]
+    shuffled = generator.sample(texts, len(texts))
+    for start in range(0, len(texts), 3):
+        keys = shuffled[start : start + 3]
+        table.append(create_rows(1, 0, len(keys)).append_column("dt", [keys]))
+    names = [name for name, _ in iterate_partitions(open_table_log(table.metadata_location), "dt=%F")]
+    assert names == [f"dt={text}" for text in reversed(texts)]
 
 
 @pytest.mark.parametrize("write_table", [write_delta, write_iceberg])

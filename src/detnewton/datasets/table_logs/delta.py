@@ -54,8 +54,8 @@ class DeltaLog(TableLog):
         store, path = resolve_uri(root)
         self._log = DeltaDirectory(store, f"{path}/_delta_log")
         self._state = state = load_state(self._log, None if version is None else int(version))
-        if state.protocol is None or state.metadata is None:
-            raise DataUnavailableError(f"{self._log.path} has no protocol or no metadata at version {state.version}")
+        if state.protocol is None or state.metadata is None or not state.metadata.schema_string:
+            raise DataUnavailableError(f"{self._log.path} has no protocol or no schema at version {state.version}")
         if (reader_version := state.protocol.min_reader_version) > _MAX_READER_VERSION:
             raise InputError(f"the Delta table needs the unsupported reader version {reader_version}")
         if features := set(state.protocol.reader_features or ()) - _READER_FEATURES:

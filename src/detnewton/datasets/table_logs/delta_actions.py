@@ -60,7 +60,8 @@ class ProtocolAction(msgspec.Struct, rename="camel"):
 
 
 class MetadataAction(msgspec.Struct, rename="camel"):
-    schema_string: str
+    schema_string: str | None = None
+    """Databricks' pipelines create a table without one."""
     partition_columns: list[str] | None = None
     configuration: dict[str, str | None] | None = None
 

@@ -133,13 +133,17 @@ class IcebergLog(TableLog):
         return files
 
     def iterate_value_batches(self, keys: list[str]) -> Iterator[set[tuple[PartitionValue, ...]]]:
-        """A manifest that spans several partitions is read only when the caller has reached its upper bound."""
+        """A manifest that spans several partitions is read only when the caller has reached its upper bound.
+
+        Text is ordered with padded numbers. An unpadded bound is none in that order: `3-9` sorts after `3-10`.
+        """
         groups: dict[Any, list[_Manifest]] = defaultdict(list)
         for manifest in self._list_manifests(self._snapshot):
-            groups[manifest.bounds.get(keys[0], (None, None))[1]].append(manifest)
+            upper = manifest.bounds.get(keys[0], (None, None))[1]
+            groups[upper if _pad_numbers(upper) == upper else None].append(manifest)
         pending: set[tuple[Any, ...]] = set()
         for upper in [None, *sorted(groups.keys() - {None}, reverse=True)]:
-            batch = {values for values in pending if upper is not None and values[0] > upper}
+            batch = {values for values in pending if upper is not None and _pad_numbers(values[0]) > upper}
             yield batch
             pending -= batch
             for manifest in groups[upper]:
@@ -243,6 +247,10 @@ class IcebergLog(TableLog):
             return bytes(value).decode(errors="backslashreplace")
         text = field.transform.to_human_string(source_type, value)
         return int(text) if isinstance(field.transform, YearTransform) else text
+
+
+def _pad_numbers(value: Any) -> Any:
+    return re.sub("(?<![0-9])([0-9])(?![0-9])", r"0\1", value) if isinstance(value, str) else value
 
 
 def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:

@@ -57,12 +57,12 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         candidates = (f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts)
         return next((name for name in candidates if matches_pattern(prefixes[index], name)), None)
 
-    # A text key is excluded because its padding is optional, and `2027-3-9` sorts after `2027-3-10`.
+    # With these directives, the first key's values sort as its times.
     directives = "".join(re.findall("%(.)", prefixes[0])).replace("F", "Ymd")
-    is_number = keys[0] in log.numeric_keys and directives and "YmdHMS".startswith(directives)
+    is_chronological = bool(directives) and "YmdHMS".startswith(directives)
     with translate_log_errors():
         batches = log.iterate_value_batches(keys)
-        for batch in batches if is_number or keys[0] in log.temporal_keys else [set().union(*batches)]:
+        for batch in batches if is_chronological else [set().union(*batches)]:
             names = filter(None, map(format_name, batch))
             times = {name: seconds for name in names if (seconds := parse_logical_time(pattern, name)) is not None}
             yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
