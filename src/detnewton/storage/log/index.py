@@ -3,7 +3,7 @@
 import logging
 import shutil
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -33,6 +33,10 @@ HISTORY_DIRECTORY_NAME = "history"
 _STATE_FORMAT_VERSION = 2
 
 
+class _UnrepairedFileError(HistoryUnavailableError):
+    """A file in `outcomes` is corrupt, and so is an entry from which it would be rebuilt."""
+
+
 class IndexState(Document, frozen=True, kw_only=True):
     """What a replica claims to hold. It is written after the files that it covers, and before any is deleted."""
 
@@ -44,8 +48,13 @@ class IndexState(Document, frozen=True, kw_only=True):
     digest: Digest | None = None
     expired_version: int = 0
     """The records up to this version may be deleted."""
+    skipped_version: int = 0
+    """Up to this version a record may be absent: a peer has expired it, and no reachable one had it.
+
+    Unlike `expired_version`, it deletes nothing, and the repair keeps looking for those records.
+    """
     complete_version: int = 0
-    """The replica holds the blobs of every version above `expired_version` up to this one."""
+    """The replica holds the blobs of every version above `expired_version` and `skipped_version` up to this one."""
     is_authoritative: bool = False
     """Set by a restore or a forced recovery: the replica advances a store that is behind it."""
     lost_digests: frozenset[Digest] = frozenset()
@@ -78,6 +87,7 @@ class VersionIndex:
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
+        self._is_writable = False
         self._lock = threading.RLock()
 
     def has_store(self) -> bool:
@@ -100,10 +110,11 @@ class VersionIndex:
         return collect_document_digests(head, self.read_root(head))
 
     def read_expired_version(self) -> int:
-        """Return the current value of a replica that may be running, or the loaded one if its state is corrupt."""
+        """Return the version up to which records may be absent. The replica may be running, or its state corrupt."""
+        state = self.state
         with suppress(CorruptFileError):
-            return self.read_state().expired_version
-        return self.state.expired_version
+            state = self.read_state()
+        return max(state.expired_version, state.skipped_version)
 
     def read_legacy_schedules(self) -> bytes | None:
         """Return the content of the file `schedules` of a release before 0.5.0, or None if it is absent or corrupt."""
@@ -158,11 +169,44 @@ class VersionIndex:
 
     def read_final_version(self, retrain_id: str) -> int:
         """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
-        return _read_version_file(self.get_outcome_path(retrain_id))
+        return self._read_version_file(
+            self.get_outcome_path(retrain_id),
+            lambda entry: entry.outcome is not None and entry.retrain_id == retrain_id,
+            max,
+        )
 
     def read_republished_version(self, source_version: int) -> int:
         """Return the first version that republishes `source_version`, or 0 if none is recorded."""
-        return _read_version_file(self.get_republication_path(source_version))
+        path = self.get_republication_path(source_version)
+        return self._read_version_file(path, lambda entry: entry.source_version == source_version, min)
+
+    def _read_version_file(
+        self, path: Path, is_match: Callable[[Entry], bool], select_version: Callable[[list[int]], int]
+    ) -> int:
+        """A writable index rebuilds a corrupt file from the entries, or raises `HistoryUnavailableError`."""
+        try:
+            return int(read_checksummed_file(path))
+        except CorruptFileError as error:
+            if isinstance(error.__cause__, FileNotFoundError):
+                return 0
+            if not self._is_writable:
+                raise CorruptFileError(f"{path} is missing or altered") from error
+            logger.warning("repairing from the entries: %s", error)
+
+        def find_matches(versions: range) -> list[int]:
+            try:
+                return [version for version in versions if is_match(self.read_entry(version).entry)]
+            except CorruptFileError as error:
+                raise _UnrepairedFileError(f"{path} is corrupt, and cannot be rebuilt: {error}") from error
+
+        last_version = self.state.version
+        matches = find_matches(range(1, last_version + 1))
+        with self._lock:
+            matches += find_matches(range(last_version + 1, self.state.version + 1))
+            version = select_version(matches or [0])
+            with suppress(OSError):
+                write_checksummed_file(path, str(version).encode(), self._temporary_directory)
+        return version
 
     def get_republication_path(self, source_version: int) -> Path:
         return self._outcomes_path / f"republished-{source_version}"
@@ -178,11 +222,15 @@ class VersionIndex:
         return self._recover_head(self._find_trailing_entries(state))
 
     def _recover_head(self, state: IndexState) -> IndexState:
-        """Give `state` a head at its last entry. The oldest root that names a committed entry is committed too."""
+        """Give `state` the oldest root that names its last entry, unless another root has the same sequence number.
+
+        One of those two is of a failed commit, and only the store or a peer can tell which.
+        """
         if state.head.version == state.version:
             return state
         if heads := [head for head in find_heads(self.blobs) if head.digest == state.digest]:
-            return msgspec.structs.replace(state, head=heads[0])
+            is_ambiguous = len(heads) > 1 and heads[0].sequence_number == heads[1].sequence_number
+            return state if is_ambiguous else msgspec.structs.replace(state, head=heads[0])
         with suppress(CorruptFileError):
             if self.read_entry(state.version).entry.format_version < FIRST_FORMAT_WITH_ROOT:
                 return msgspec.structs.replace(state, head=build_legacy_head(state.version, state.digest))
@@ -194,7 +242,7 @@ class VersionIndex:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
-        self.state = state
+        self.state, self._is_writable = state, True
         try:
             sync_path(self.versions_path)
             self._write_state(self.state)
@@ -288,10 +336,12 @@ class VersionIndex:
         with self._lock:
             for entry in entries:
                 source = entry.source_version
-                if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
-                    versions[self.get_outcome_path(entry.retrain_id)] = entry.version
-                if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
-                    versions.setdefault(self.get_republication_path(source), entry.version)
+                with suppress(_UnrepairedFileError):  # A corrupt file that cannot be rebuilt yet stays so.
+                    if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
+                        versions[self.get_outcome_path(entry.retrain_id)] = entry.version
+                with suppress(_UnrepairedFileError):
+                    if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
+                        versions.setdefault(self.get_republication_path(source), entry.version)
             if versions:
                 texts = {path.name: str(version).encode() for path, version in versions.items()}
                 contents = {name: (compute_digest(text), text) for name, text in texts.items()}
@@ -351,10 +401,3 @@ class VersionIndex:
 
 def _format_version(version: int) -> str:
     return f"{version:012d}"
-
-
-def _read_version_file(path: Path) -> int:
-    try:
-        return int(read_checksummed_file(path))
-    except CorruptFileError:
-        return 0
