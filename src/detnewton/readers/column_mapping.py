@@ -1,14 +1,14 @@
 """A table's current column names, for files that were written under other ones."""
 
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 import pyarrow as pa
 
 from detnewton.errors import InputError
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.model.struct_fields import FieldPath, FlatSchema
+from detnewton.model.struct_fields import FieldPath, FlatSchema, get_column
 from detnewton.model.vectors import is_vector
 
 
@@ -39,6 +39,20 @@ def map_schema(schema: pa.Schema, mapping: bytes) -> FlatSchema:
     return FlatSchema(pa.schema(fields, schema.metadata), paths, struct_types)
 
 
+def get_mapped_column(
+    table: pa.Table, paths: Mapping[str, FieldPath], struct_types: Mapping[str, pa.DataType], name: str
+) -> pa.ChunkedArray:
+    """As `get_column`, but a struct among the `struct_types` of `map_schema` has the table's current fields."""
+    column = get_column(table, paths, name)
+    if name not in struct_types:
+        return column
+    fields, is_null = list(struct_types[name]), column.is_null().combine_chunks()
+    arrays = [
+        get_mapped_column(table, paths, struct_types, f"{name}.{field.name}").combine_chunks() for field in fields
+    ]
+    return pa.chunked_array([pa.StructArray.from_arrays(arrays, fields=fields, mask=is_null)])
+
+
 def list_column_names(mapping: bytes) -> set[str]:
     """Return the table's columns, with a struct as its fields."""
 
@@ -67,6 +81,10 @@ def _match_fields(
             )
         if field is not None:
             name = prefix + column.name
-            yield pa.field(name, field.type), (path := (*parent_path, field.name))
-            if _is_struct(field):
-                yield from _match_fields(list(field.type), column.children, f"{name}.", path)
+            path = *parent_path, field.name
+            if not _is_struct(field):
+                yield pa.field(name, field.type), path
+            elif descendants := list(_match_fields(list(field.type), column.children, f"{name}.", path)):
+                children = (child for child, child_path in descendants if child_path[:-1] == path)
+                yield pa.field(name, pa.struct(item.with_name(item.name[len(name) + 1 :]) for item in children)), path
+                yield from descendants

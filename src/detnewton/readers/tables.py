@@ -24,7 +24,7 @@ from detnewton.model.vectors import find_length, is_vector
 from detnewton.objective.column_patterns import match_names
 from detnewton.readers.arrow.batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.readers.arrow.vectors import find_vector_length
-from detnewton.readers.column_mapping import list_column_names, map_schema
+from detnewton.readers.column_mapping import get_mapped_column, list_column_names, map_schema
 from detnewton.readers.concatenation import check_single_file, check_single_parquet_file
 from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.csv.table import open_csv, read_text_format, restore_text_table
@@ -242,7 +242,7 @@ def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
 
 def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
     """Yield a column so that its first rows cost one Parquet page, not a row group."""
-    if file.format is not FileFormat.PARQUET:
+    if file.format is not FileFormat.PARQUET or (file.metadata and file.metadata.deleted_rows):
         for span in open_stored_table(file, DETECTED_DIALECT).read_spans([name]):
             yield from span.read_columns([name])
         return
@@ -293,6 +293,7 @@ def _open_parquet(file: DataFile) -> TableFile:
         raise ValueError(f"its row groups have {group_row_count} rows where the footer states {metadata.num_rows}")
     read_cell_count = _READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
     leaf_indexes = _find_leaf_indexes(footer, field_paths)
+    mapped_types = struct_types if file.metadata and file.metadata.column_mapping else {}
     layout = ParquetLayout(file, tail, metadata, leaf_indexes, field_paths)
 
     def read_columns(
@@ -307,7 +308,7 @@ def _open_parquet(file: DataFile) -> TableFile:
                 table = reader.read_row_groups(row_groups, indexes, use_threads=False)
                 if table.num_rows != row_count:
                     raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
-                yield from (get_column(table, field_paths, name) for name in selected)
+                yield from (get_mapped_column(table, field_paths, mapped_types, name) for name in selected)
 
     def read_spans(rows: range, names: list[str]) -> Iterator[RowSpan]:
         spans = {

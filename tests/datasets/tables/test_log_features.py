@@ -147,6 +147,25 @@ def test_iceberg_position_deletes_apply_and_equality_deletes_are_refused(tmp_pat
         train_model(table.metadata_location)
 
 
+def test_absent_delete_file_skips_only_its_hour(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    add_delete_file(table, path := tmp_path / "positions.parquet", DataFileContent.POSITION_DELETES)
+    table.append(create_rows(2, 1))
+    path.unlink()
+    assert list_files(table.metadata_location, "hour=2", window=2).file_count == 1
+
+
+def test_deleted_row_does_not_define_a_vectors_length(tmp_path):
+    vectors = [[row["x"], row["y"]] for row in ROWS.to_pylist()]
+    rows = pa.table({"v": [[0.0], *vectors[1:]], "label": ROWS["label"]})
+    write_deltalake(tmp_path, rows, configuration={"delta.enableDeletionVectors": "true"})
+    added = json.loads((tmp_path / f"_delta_log/{0:020d}.json").read_text().splitlines()[-1])["add"]
+    bitmap = struct.pack("<i", 1681511377) + BitMap64([0]).serialize()
+    vector = {"storageType": "i", "pathOrInlineDv": encode_z85(bitmap), "cardinality": 1}
+    write_second_commit(tmp_path, {"add": added | {"deletionVector": vector}})
+    assert_optimum(train_model(tmp_path), ROWS[1:].rename_columns({"x": "v[0]", "y": "v[1]"}))
+
+
 def test_only_an_iceberg_replace_operation_is_a_compaction(tmp_path):
     table = create_iceberg_table(tmp_path)
     for rows in ROWS[:1000], ROWS[1000:]:

@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from msgspec import UNSET
@@ -110,6 +111,20 @@ def test_where_reads_an_added_column_as_null_in_earlier_files(tmp_path):
     assert train_model(tmp_path, where="KEY <> 'a'").row_count == 300
     with pytest.raises(InputError, match="column 'other' of where is missing"):
         count_rows(tmp_path, "other IS NULL")
+
+
+def test_kept_struct_has_the_current_fields(tmp_path):
+    devices = [{"width": 1, "height": 2, "address": "a", "os": {"name": "b"}}, None]
+    rows = create_keyed_rows([1]).append_column("device", [devices * 150])
+    table = write_iceberg_table(tmp_path, rows, IdentityTransform())
+    for old_name, new_name in ("width", "other"), ("height", "width"), ("other", "height"), ("os.name", "family"):
+        table.update_schema().rename_column(f"device.{old_name}", new_name).commit()
+    table.update_schema().delete_column("device.address").commit()
+    MODEL.save(tmp_path / "model.json")
+    options = "--keep", "device", "--output", tmp_path / "scores.parquet"
+    assert run_command("predict", tmp_path / "model.json", table.metadata_location, *options).returncode == 0
+    kept = pq.read_table(tmp_path / "scores.parquet")["device"].to_pylist()
+    assert kept == [{"height": 1, "width": 2, "os": {"family": "b"}}, None] * 150
 
 
 def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path):

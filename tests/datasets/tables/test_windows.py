@@ -79,6 +79,19 @@ def test_window_of_unpadded_dates_is_chronological(tmp_path, write_table):
     assert list_names(root, "key=2027-3-12") == ["key=2027-3-12", "key=2027-3-11", "key=2027-3-10"]
 
 
+def test_window_of_a_double_key(tmp_path):
+    assert list_names(write_delta(tmp_path, {9.0: 5, 10.0: 5, 11.0: 5}), "key=11") == ["key=11", "key=10", "key=9"]
+
+
+def test_file_that_predates_the_site_key_is_refused(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(create_rows(1, 0, 5))
+    table.update_spec().add_identity("label").commit()
+    table.append(create_rows(2, 0, 5))
+    config = SnapshotSettings(root=table.metadata_location, site_partition="label")
+    listing = list_window(config, RetrainSpec(snapshot="hour=2", manifest=[], settings=TrainingSettings(window=2)))
+    assert "without the site's key 'label'" in listing.skipped_snapshots["hour=1"]
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_iceberg_dates_with_mixed_padding_are_ordered_across_manifests(tmp_path, seed):
     generator, table = random.Random(seed), create_iceberg_table(tmp_path)

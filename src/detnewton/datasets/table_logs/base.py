@@ -149,4 +149,4 @@ def translate_log_errors() -> Iterator[None]:
     except ImportError as error:
         raise InputError(f"a table needs the extra `delta` or `iceberg` (pip install '.[delta]'): {error}") from None
     except Exception as error:
-        raise DataUnavailableError(f"cannot read the table's log: {type(error).__name__}: {error}") from None
+        raise DataUnavailableError(f"cannot read the table's log: {type(error).__name__}: {error}") from error

@@ -143,7 +143,7 @@ class DeltaLog(TableLog):
                 text = f"{text[:-20]}/deletion_vector_{uuid.UUID(bytes=_decode_z85(text[-20:]))}.bin".lstrip("/")
             store, path = resolve_logged_path(self._root, unquote(text))
             if (file := store.find_file(path)) is None:
-                raise DataUnavailableError(f"the deletion vector {path} does not exist")
+                raise FileNotFoundError(f"the deletion vector {path} does not exist")
             with file.open_metadata_input() as source:
                 source.seek(vector["offset"] or 1)
                 content = source.read(int.from_bytes(source.read(4)))

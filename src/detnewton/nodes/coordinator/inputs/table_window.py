@@ -25,8 +25,9 @@ from detnewton.formats.snapshot_pattern import (
     parse_logical_time,
 )
 from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
+from detnewton.nodes.coordinator.inputs.series import is_persistent_error
 from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
-from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.stores.locations import resolve_uri
 
 _REFERENCE_PARTITION_COUNT = 24
@@ -48,8 +49,9 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         if value is None or (parent := format_name(values[:-1]) if index else "") is None:
             return None
         texts = [quote(str(value), " :+")]
-        if type(value) is int:
-            texts.insert(prefixes[index].endswith("%N"), f"{value:02d}")
+        if type(value) is int or (type(value) is float and value.is_integer()):
+            numbers = [f"{int(value):02d}", str(int(value))]
+            texts = [*numbers[:: -1 if prefixes[index].endswith("%N") else 1], *texts]
         elif isinstance(instant := log.parse_value(keys[index], value), datetime):
             # One table can spell a time in several ways, and each must give the same name.
             text = format_snapshot_name(components[index].partition("=")[2], int(instant.timestamp()))
@@ -132,11 +134,13 @@ class PartitionCompletion:
         return (parse_logical_time(prefixes[-1], "/".join(name.split("/")[: len(prefixes)])) or 0) if prefixes else 0
 
     def _read_files(self, name: str) -> list[LoggedFile] | None:
-        """Return the files that have rows, or None if a retrain of the partition would be refused with the cause."""
+        """Return the files that have rows, or None if they cannot be read, which a retrain reports."""
         try:
             return self._log.select_files(name, None)[1]
-        except InputError:
-            return None
+        except (InputError, DataUnavailableError) as error:
+            if isinstance(error, InputError) or is_persistent_error(error):
+                return None
+            raise
 
 
 def resolve_partition(
@@ -146,6 +150,11 @@ def resolve_partition(
     if (site_key := location.site_partition) is not None and site_key not in log.partition_keys:
         raise InputError(f"snapshots.site_partition is {site_key!r}, but the table's keys are {log.partition_keys}")
     selection, files = log.select_files(name, create_partition_filter(settings))
+    for file in files if site_key is not None else ():
+        if site_key not in dict(file.metadata.partition_values):
+            raise InputError(
+                f"{file.path} has an earlier partition spec, without the site's key {site_key!r}: rewrite it"
+            )
     row_counts = build_table_entries(files, site_key)
     if not row_counts:
         raise IncompleteSnapshotError(f"snapshot {name!r} has no rows in version {log.version} of the table")
