@@ -54,8 +54,8 @@ class DeltaLog(TableLog):
         store, path = resolve_uri(root)
         self._log = DeltaDirectory(store, f"{path}/_delta_log")
         self._state = state = load_state(self._log, None if version is None else int(version))
-        if state.protocol is None or state.metadata is None:
-            raise DataUnavailableError(f"{self._log.path} has no protocol or no metadata at version {state.version}")
+        if state.protocol is None or state.metadata is None or not state.metadata.schema_string:
+            raise DataUnavailableError(f"{self._log.path} has no protocol or no schema at version {state.version}")
         if (reader_version := state.protocol.min_reader_version) > _MAX_READER_VERSION:
             raise InputError(f"the Delta table needs the unsupported reader version {reader_version}")
         if features := set(state.protocol.reader_features or ()) - _READER_FEATURES:
@@ -143,7 +143,7 @@ class DeltaLog(TableLog):
                 text = f"{text[:-20]}/deletion_vector_{uuid.UUID(bytes=_decode_z85(text[-20:]))}.bin".lstrip("/")
             store, path = resolve_logged_path(self._root, unquote(text))
             if (file := store.find_file(path)) is None:
-                raise DataUnavailableError(f"the deletion vector {path} does not exist")
+                raise FileNotFoundError(f"the deletion vector {path} does not exist")
             with file.open_metadata_input() as source:
                 source.seek(vector["offset"] or 1)
                 content = source.read(int.from_bytes(source.read(4)))
