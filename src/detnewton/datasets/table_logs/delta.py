@@ -29,6 +29,7 @@ from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores.locations import resolve_uri
+from detnewton.row_filter.values import convert_to_datetime
 
 _MAX_READER_VERSION = 3
 _READER_FEATURES = {
@@ -109,9 +110,9 @@ class DeltaLog(TableLog):
         """The live files, with the text of each partition key in the column `partition.KEY`."""
         files = self._state.files
         for key, stored_key in self._stored_keys.items():
-            files = files.append_column(
-                f"partition.{key}", pc.map_lookup(files["partition_values"], stored_key, "first")
-            )
+            texts = pc.map_lookup(files["partition_values"], stored_key, "first")
+            texts = _unify_times(texts, files["write_time_ms"]) if key in self.temporal_keys else texts
+            files = files.append_column(f"partition.{key}", texts)
         return files.drop_columns("partition_values")
 
     def _select_files(self, selection: PartitionSelection) -> pa.Table:
@@ -189,3 +190,18 @@ def _read_replacements(log: DeltaDirectory, version: int) -> dict[str, list[str]
             elif not file.data_change:
                 replaced.append(name)
     return added
+
+
+def _unify_times(texts: pa.ChunkedArray, write_times: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Writers spell one time differently. Give all its files the text of the one that was written first."""
+    groups = pa.table({"text": texts, "time": write_times}).group_by("text").aggregate([("time", "min")])
+    distinct = groups.sort_by([("time_min", "ascending"), ("text", "ascending")])["text"]
+    first_texts, unified = dict[object, str](), []
+    for text in distinct.to_pylist():
+        try:
+            unified.append(first_texts.setdefault(convert_to_datetime(text), text))
+        except ValueError:
+            unified.append(text)
+    if unified == distinct.to_pylist():
+        return texts
+    return pa.chunked_array([pa.array(unified, texts.type)]).take(pc.index_in(texts, distinct.combine_chunks()))
