@@ -12,6 +12,7 @@ from detnewton.errors import InputError
 from detnewton.evaluation import scored_rows, segment_index, segment_reports
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
+from detnewton.numerics.grouped_metrics import GroupedMetrics, GroupedRows
 from testing.commands import run_command
 from testing.models import build_model
 from testing.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
@@ -67,6 +68,24 @@ def test_intervals_have_their_stated_coverage(scenario):
     assert share > 0.9
     assert coverages.min() > 0.925
     assert coverages.mean() < 0.975
+
+
+@pytest.mark.parametrize(("flag_share", "non_click_weight"), [(0.002, 1), (0.01, 1), (0.05, 1), (0.01, 4), (0.05, 4)])
+def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
+    """The model has the true margins, and the baseline lacks a flag. Non-clicks may be sampled and weighted."""
+    generator, group_count = np.random.default_rng(0), 300
+    groups = np.arange(group_count).repeat(2000)
+    baseline = generator.normal(-4, 0.5, len(groups))
+    margins = np.array([baseline + (generator.random(len(groups)) < flag_share), baseline])
+    expected = -np.diff((np.logaddexp(0, margins) - expit(margins[0]) * margins).mean(axis=1))
+    labels = (generator.random(len(groups)) < expit(margins[0])).astype(float)
+    weights = np.where(labels, 1.0, non_click_weight * (generator.random(len(groups)) < 1 / non_click_weight))
+    rows = GroupedRows(groups, labels, weights, margins, np.rint(100 * (margins + 10)).astype(int))
+    metrics = GroupedMetrics([rows].copy, group_count, 2)
+    errors = metrics.values[0, 0] - metrics.values[1, 0] - expected
+    half_widths = metrics.compute_half_widths()[0]
+    assert np.mean(np.abs(errors) <= half_widths) > 0.925
+    assert np.median(half_widths) < 5 * errors.std()
 
 
 def test_small_segments_have_undefined_metrics_and_no_intervals(tmp_path):

@@ -77,18 +77,37 @@ class GroupedMetrics:
     @np.errstate(divide="ignore", invalid="ignore")
     def compute_half_widths(self) -> np.ndarray:
         """Return those (4, group_count) of the intervals around `values[0] - values[1]`, or NaN for too few rows."""
-        from scipy.special import stdtrit
+        from scipy.special import ndtri, stdtrit
 
-        sums = np.zeros((10, self._group_count))
+        sums, expected_squares = np.zeros((13, self._group_count)), np.zeros((2, 4, self._group_count))
         for rows in self._read_blocks():
             class_shares = split_by_class(rows.labels, rows.weights) / self._class_weights.take(rows.groups, axis=1)
             squares = self._compute_influences(rows, class_shares) ** 2
-            sums += self._sum_groups(rows.groups, [*squares, *squares**2, *class_shares**2])
-        variances, fourth_moments, class_row_counts = sums[:4], sums[4:8], 1 / sums[8:].max(axis=0)
+            sums += self._sum_groups(
+                rows.groups, [*squares, *squares**2, *class_shares**2, *(class_shares > 0), rows.labels % 1]
+            )
+            expected_squares += [self._sum_expected_squares(rows, label) for label in (0, 1)]
+        variances, fourth_moments, class_row_counts = sums[:4], sums[4:8], 1 / sums[8:10].max(axis=0)
         # Satterthwaite's degrees of freedom, which are few if few rows dominate the variance.
         degrees = np.where(fourth_moments > 0, 2 * variances**2 / fourth_moments, 1)
         half_widths = stdtrit(degrees, (1 + CONFIDENCE_LEVEL) / 2) * np.sqrt(variances)
+        # If the models differ in few rows, the labels that dominate the variance may be absent from those rows.
+        mean_weights, has_rates = self._class_weights / sums[10:12], sums[12] > 0
+        expected_variances = np.where(has_rates, 0, (expected_squares * mean_weights[:, None]).sum(axis=0))
+        half_widths = np.maximum(half_widths, ndtri((1 + CONFIDENCE_LEVEL) / 2) * np.sqrt(expected_variances))
         return np.where(class_row_counts.round(6) >= MIN_CLASS_ROW_COUNT, half_widths, np.nan)
+
+    def _sum_expected_squares(self, rows: GroupedRows, label: int) -> np.ndarray:
+        """Return (4, group_count): what rows with `label` are expected to add to the variance, per unit of weight.
+
+        The click probability is the mean of both models', scaled to the group's click rate.
+        """
+        labels, weights = np.full(len(rows.labels), float(label)), np.ones(len(rows.labels))
+        class_shares = split_by_class(labels, weights) / self._class_weights.take(rows.groups, axis=1)
+        squares = self._compute_influences(rows._replace(labels=labels, weights=weights), class_shares) ** 2
+        predicted = compute_row_scores(rows.margins, labels)[1].sum(axis=0)
+        probabilities = np.nan_to_num(predicted / self.values[:, 2].sum(axis=0)[rows.groups]).clip(0, 1)
+        return self._sum_groups(rows.groups, squares * rows.weights * (probabilities if label else 1 - probabilities))
 
     def _compute_influences(self, rows: GroupedRows, class_shares: np.ndarray) -> np.ndarray:
         """Return the derivatives (4, row_count) of the differences by the logarithm of each row's weight."""
