@@ -9,7 +9,13 @@ from detnewton.errors import CellError, InputError
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
 from detnewton.model.ids.cells import NUMPY_HASHER, IdCells, KeyHasher, PackedTexts, compute_item_keys
 from detnewton.model.ids.coefficients import IdCoefficients
-from detnewton.model.ids.fields import FieldEntries, convert_id_column, cross_entries, expand_items
+from detnewton.model.ids.fields import (
+    FieldEntries,
+    convert_id_column,
+    cross_entries,
+    expand_items,
+    iterate_cross_blocks,
+)
 from detnewton.model.terms import NumericTerm, TermSet
 
 _BLOCK_KEY_COUNT = 2**13
@@ -29,6 +35,8 @@ class IdScorer:
         self.term_set = TermSet([NumericTerm(column.name, 0.0) for column in self.columns])
         """It selects `columns` from a table."""
         self.scalar_columns = {IdColumn(field.name) for field in fields}.intersection(self.columns)
+        """Those that are known to have had one id in each training row."""
+        self.scalar_columns.update(column for column in self.columns if column.id_type and not column.is_list)
         self._coefficients, self._load_functions = coefficients, load_functions
         self._column_indices = [list(map(self.columns.index, field.columns)) for field in fields]
 
@@ -56,6 +64,14 @@ class IdScorer:
                     f"column {name!r} has numbers, but some of its ids had leading zeros in training, such as 007: "
                     "read the column as text"
                 )
+        for column, item in converted.items():
+            if (
+                item.offsets is not None
+                and column.id_type
+                and not column.is_list
+                and np.diff(item.offsets).max(initial=0) > 1
+            ):
+                raise InputError(f"column {column.name!r} has a list of ids, but had one id in each training row")
         items = next((item.items for item in cells.values()), ())
         hasher = self._choose_functions(items.text_count if isinstance(items, PackedTexts) else len(items)).hasher
         keys = iter(compute_item_keys(list(cells.values()), hasher))
@@ -69,13 +85,15 @@ class IdScorer:
         table, margins, scalar_keys = self._coefficients.get_table(), np.zeros(columns[0].row_count), {}
         kernel = self._choose_functions(len(margins)).search_kernel
         for index, sources in enumerate(self._column_indices):
-            entries = columns[sources[0]] if len(sources) == 1 else cross_entries(*(columns[i] for i in sources))
-            if entries.offsets is None:
-                scalar_keys[index] = entries.keys
-            else:
+            parts = [columns[source] for source in sources]
+            if all(part.offsets is None for part in parts):
+                scalar_keys[index] = (cross_entries(*parts) if len(parts) > 1 else parts[0]).keys
+                continue
+            for start, entries in iterate_cross_blocks(*parts) if len(parts) > 1 else [(0, parts[0])]:
                 terms = table.find_coefficients(entries.keys, np.array([index]), kernel).astype(np.float64)
                 terms *= 1.0 if entries.values is None else entries.values
-                margins += np.bincount(entries.find_row_indices(), terms, len(margins))
+                sums = np.bincount(entries.find_row_indices(), terms, entries.row_count)
+                margins[start : start + len(sums)] += sums
         if scalar_keys:
             keys = np.concatenate(list(scalar_keys.values())).reshape(len(scalar_keys), len(margins))
             indices, step = np.array(list(scalar_keys))[:, None], _BLOCK_KEY_COUNT // len(keys) + 1
@@ -92,7 +110,9 @@ class IdScorer:
         if len(cells) != len(columns) or any(np.ndim(cell) for cell in cells):
             raise InputError(f"field {field_name!r} needs {len(columns)} scalar values, got {list(cells)}")
         values = {
-            IdColumn(column.name, column.edges): [cell] if column.edges is None else np.array([cell], float)
+            IdColumn(column.name, column.edges, id_type=column.id_type): [cell]
+            if column.edges is None
+            else np.array([cell], float)
             for column, cell in zip(columns, cells, strict=True)
         }
         first, *others = self.convert_columns(values)
