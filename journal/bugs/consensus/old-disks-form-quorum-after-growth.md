@@ -9,6 +9,8 @@ machine, and nothing checked that.
 **Fix.** Before the set grows, the leader asks every replica to read its configuration file again, and waits until each names the added replica. No restart is needed.
 An old data directory on any machine then starts with a configuration that makes it wait.
 
+**Failed attempt.** The first version also demanded the configuration when a lost replica of three is replaced. Two old disks are no minority of three, so that refused a safe change.
+
 **Test.** `grow_with_outdated_configuration` in `tests/faults/test_membership.py`.
 
 **What stays open.** The original reproduction still fails, because it starts the two replicas with a saved copy of the former configuration, as a restore of two whole machine images would.

@@ -13,15 +13,13 @@ from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.security.tls import validate_token_destination
-from detnewton.storage.consensus.recovery.reconfiguration import ChangeDelayedError, Reconfiguration
-
-_MIN_REPLICA_COUNT = 3
+from detnewton.storage.consensus.recovery.reconfiguration import MIN_REPLICA_COUNT, ChangeDelayedError, Reconfiguration
 
 
 async def change_replicas(call: Call, term: LeaderTerm) -> web.Response:
     """Make at most one change, so that a delayed copy of the request finds another `generation`."""
     reconfiguration = call.replica.consensus.reconfiguration
-    if reconfiguration is None or len(call.body.replicas) < _MIN_REPLICA_COUNT:
+    if reconfiguration is None or len(call.body.replicas) < MIN_REPLICA_COUNT:
         raise InputError("to change from or to a single replica, restore a backup into new data directories")
     _validate_request(call.body, "https" if call.replica.config.security.tls else "http")
     # A restore resets `generation`.

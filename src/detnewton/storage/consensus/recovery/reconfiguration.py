@@ -20,6 +20,7 @@ from detnewton.storage.consensus.recovery.messages import Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.store import Condition, Put, StoreError, StoreUnavailableError
 
+MIN_REPLICA_COUNT = 3
 _STOPPED_HINT = "if it is being removed and its machine is shut down, pass --stopped"
 
 
@@ -78,7 +79,7 @@ class Reconfiguration:
         replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
         # A stopped replica is removed first, because an added one would wait to copy its archive.
         if added and len(replicas) <= len(target) and removed_names.isdisjoint(stopped_names):
-            if len(replicas) < len(target):
+            if len(target) > max(len(replicas), MIN_REPLICA_COUNT):
                 await self._require_configured(added[0].name)
             report = await self._peers.fetch_outside_report(added[0], sends_membership=True)
             if not (
