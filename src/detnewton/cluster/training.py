@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 from msgspec import structs
 
 from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, RetrainStatus
-from detnewton.client import Client, UnavailableError
+from detnewton.client import Client, NotFoundError, UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.stalls import StallDetector
 from detnewton.cluster.state import check_separation
@@ -52,7 +52,13 @@ def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
         overall = status.gate.overall
         held_out = Evaluation.from_metrics(overall.candidate, overall.row_count, overall.click_rate)
     violations = status.gate.violations if status.gate and status.state is RetrainState.REJECTED else []
-    return TrainingResult(client.get_model(status.version), status.reason, held_out, violations, status.files_digest)
+    try:
+        model = client.get_model(status.version)
+    except NotFoundError:
+        if status.state is not RetrainState.FAILED:
+            raise
+        raise DetnewtonError(status.reason) from None  # An id model's earlier rounds are no versions.
+    return TrainingResult(model, status.reason, held_out, violations, status.files_digest)
 
 
 @dataclass(frozen=True)

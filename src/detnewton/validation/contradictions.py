@@ -101,6 +101,6 @@ def find_displaced_columns(
         variances = (1 - share) * (newest.moments.variances + share * shifts**2) + share * moments.variances
         slope_ratios = covariances / variances * newest.moments.variances / newest.covariances
         harms = np.nan_to_num(is_displaced * newest.gains * np.clip(1 - slope_ratios, 0.0, 1.0) ** 2)
-        if harms.max() > max_increase:
+        if harms.max(initial=0.0) > max_increase:
             columns[age] = int(harms.argmax())
     return columns

@@ -148,7 +148,7 @@ def _find_missing_columns(profiles: ColumnProfiles) -> np.ndarray:
     """Return whether each column is missing in every row."""
     is_constant = profiles.mode_shares == 1
     full_names = set(compress(profiles.names, profiles.minima == 1)) | set(profiles.mode_names.values())
-    return np.asarray(is_constant & [f"{name}=missing" in full_names for name in profiles.names])
+    return np.asarray(is_constant & np.array([f"{name}=missing" in full_names for name in profiles.names], bool))
 
 
 def _compute_margin_cost(click_rate: float) -> float:
