@@ -37,6 +37,20 @@ def overwrite_hour(path, hour, seed):
     write_deltalake(path, create_rows(hour, seed), mode="overwrite", predicate=f"hour = {hour}")
 
 
+def test_window_finds_the_sampling_rate_of_a_partition_under_its_submitted_name(tmp_path, start_cluster):
+    def write_hour(hour):
+        rows = create_rows(hour, hour).append_column("dt", pa.repeat("2027-03-01", 3000))
+        write_deltalake(tmp_path / "table", rows, partition_by=["dt", "hour"], mode="append")
+        return f"dt=2027-03-01/hour={hour}"
+
+    name = write_hour(7)
+    client = start_cluster(tmp_path / "table", *CLUSTER_OPTIONS).client
+    run_retrain(client, name)
+    run_retrain(client, write_hour(8), negative_sampling_rate=0.9)
+    model = run_retrain(client, write_hour(9), negative_sampling_rate=0.9, window=2)
+    assert (list(model.older_snapshots), model.row_count) == (["dt=2027-03-01/hour=8"], 6000)
+
+
 def test_a_new_leader_reads_the_recorded_version(tmp_path, start_cluster):
     path = append_hours(tmp_path / "table", [1, 1, 2, 2, 3])
     cluster = start_cluster(path, *CLUSTER_OPTIONS)

@@ -204,7 +204,9 @@ class WindowLister:
                 try:
                     async with self._delegator.check_snapshots(location, checked) as has_same_files:
                         arguments = config, spec, marker, judge, cached, trusts_cache, markers, has_same_files
-                        list_files = partial(list_window, *arguments, table_version, request.files)
+                        list_files = partial(
+                            list_window, *arguments, table_version, request.files, list(model.snapshots)
+                        )
                         listing = await run_in_daemon_thread(
                             self.durations.measure_listing, spec, trusts_cache, list_files
                         )

@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from functools import cache, cached_property
 from itertools import islice, takewhile
@@ -68,6 +68,16 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
             names = filter(None, map(format_name, batch))
             times = {name: seconds for name in names if (seconds := parse_logical_time(pattern, name)) is not None}
             yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
+
+
+def select_recorded_name(log: TableLog, name: str, recorded_names: Iterable[str]) -> str:
+    """Return the spelling under which the partition `name` was submitted, and has its verdict and its sampling rate."""
+
+    def parse_values(text: str) -> dict[str, object]:
+        return {key: log.parse_value(key, value) for key, value in parse_partition_values(f"{text}/").items()}
+
+    values = parse_values(name)
+    return min((other for other in recorded_names if other != name and parse_values(other) == values), default=name)
 
 
 def has_partition_marker(log: TableLog, location: DataLocation, name: str, marker: str) -> bool:

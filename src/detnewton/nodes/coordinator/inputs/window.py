@@ -1,6 +1,7 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice, takewhile
@@ -34,6 +35,7 @@ from detnewton.nodes.coordinator.inputs.table_window import (
     has_partition_marker,
     iterate_partitions,
     resolve_partition,
+    select_recorded_name,
 )
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError
@@ -78,10 +80,12 @@ def list_window(
     has_same_files: Callable[[Catalog], bool] = lambda catalog: False,
     table_version: str | None = None,
     named_paths: Sequence[str] = (),
+    recorded_names: Sequence[str] = (),
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
     Nor is a cached one that `has_same_files`, unless its marker or its manifest has changed.
+    A table's older partitions take their spelling from the model's `recorded_names`.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
     window_size = spec.settings.window
@@ -108,7 +112,14 @@ def list_window(
         spec, newest_time = replace(spec, table_version=log.version), parse_logical_time(pattern, spec.snapshot)
         if window_size > 1 and newest_time is None:
             raise InputError(f"window={window_size} of a table needs partitions that do not recur, unlike {pattern!r}")
-        series = (item for item in iterate_partitions(log, pattern) if item[1] < (newest_time or 0))
+        names_by_time = defaultdict(list)
+        for name in recorded_names if window_size > 1 else ():
+            names_by_time[parse_logical_time(pattern, name)].append(name)
+        series = (
+            (select_recorded_name(log, name, names_by_time[logical_time]), logical_time)
+            for name, logical_time in iterate_partitions(log, pattern)
+            if logical_time < (newest_time or 0)
+        )
         cached_names = set()
 
     def resolve_snapshot(name: str) -> Snapshot:
