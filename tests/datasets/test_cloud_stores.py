@@ -2,11 +2,15 @@
 
 import gzip
 import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pytest
 from pyarrow import fs
 
+from detnewton.cluster.ports import HOST
 from detnewton.datasets.snapshots import find_files, list_snapshots
 from detnewton.readers.errors import DataUnavailableError
 from testing.commands import run_command
@@ -85,6 +89,29 @@ def test_gcs_object_that_the_server_would_decompress_is_refused(tmp_path, name):
         result = run_command("train", uri, "--output", tmp_path / "model.json")
     assert result.returncode == 2
     assert "has Content-Encoding: gzip" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Arrow takes an error document for the last page")
+def test_gcs_listing_page_with_an_error_document_is_an_outage():
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            url, status, content = urlsplit(self.path), 200, {"error": {"code": 503}}
+            if not url.path.endswith("/o"):
+                status, content = 404, {"error": {"code": 404}}
+            elif "pageToken" not in url.query:
+                content = {"items": [{"bucket": "clicks", "name": "hour/a.csv", "size": "99"}], "nextPageToken": "2"}
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(content).encode())
+
+    with ThreadingHTTPServer((HOST, 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        query = f"endpoint_override={HOST}:{server.server_port}&scheme=http&retry_limit_seconds=1"
+        try:
+            with pytest.raises(DataUnavailableError):
+                find_files(f"gs://anonymous@clicks/hour?{query}")
+        finally:
+            server.shutdown()
 
 
 def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():
