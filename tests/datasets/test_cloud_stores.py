@@ -98,7 +98,7 @@ def test_gcs_listing_page_with_an_error_document_is_an_outage():
             url, status, content = urlsplit(self.path), 200, {"error": {"code": 503}}
             if not url.path.endswith("/o"):
                 status, content = 404, {"error": {"code": 404}}
-            elif "pageToken" not in url.query:
+            elif "pageToken=2" not in url.query:
                 content = {"items": [{"bucket": "clicks", "name": "hour/a.csv", "size": "99"}], "nextPageToken": "2"}
             self.send_response(status)
             self.end_headers()
