@@ -5,6 +5,7 @@ import pytest
 from detnewton.control import commands, draft, outcomes
 from detnewton.control.snapshots import find_rate_conflicts
 from detnewton.formats.reports import RetrainState
+from detnewton.legacy.release_0_5 import upgrade_state
 from tests.control.world import ROUND, World
 
 
@@ -93,6 +94,30 @@ def test_revert_or_repetition_states_a_rate_again(state):
     assert world.finish(state) and list_skipped_hours(world) == [4]
     assert world.republish(4) if state is RetrainState.PUBLISHED else submit_rate(world, "default", 4, 0.1)
     assert list_skipped_hours(world) == []
+
+
+@pytest.mark.parametrize("retained_count", [1, 100])
+@pytest.mark.parametrize("state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
+def test_revert_does_not_replace_the_rate_of_rewritten_files(state, retained_count, monkeypatch):
+    monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", retained_count)
+    world = publish_rates(*(("default", hour, 0.1) for hour in range(5)))
+    assert world.write_files("hour-4") and submit_rate(world, "default", 4, 0.4) and world.finish(state)
+    assert world.republish(4) and list_skipped_hours(world) == [4]
+
+
+def test_promotion_states_the_rate_of_rewritten_files():
+    world = publish_rates(*(("default", hour, 0.1) for hour in range(5)))
+    assert world.write_files("hour-4") and submit_rate(world, "default", 4, 0.4, publish=False) and world.finish()
+    assert world.republish(-1) and list_skipped_hours(world) == [4]
+
+
+def test_upgrade_identifies_the_files_of_a_recorded_rate():
+    world = publish_rates(*(("default", hour, 0.1) for hour in range(5)))
+    assert world.write_files("hour-4") and submit_rate(world, "default", 4, 0.4) and world.finish()
+    stored = draft.StateDraft(world.state, world.config, world.now)
+    stored.update_snapshot("default", "hour-4", sampling_key="", sampling_version=0)
+    world.state = upgrade_state(stored.state, world.config, world.now)
+    assert world.republish(4) and list_skipped_hours(world) == [4]
 
 
 def test_cancelled_retrain_does_not_replace_a_rate():

@@ -96,6 +96,17 @@ async def test_watermark_follows_from_the_publications(cluster, history, first_p
     assert list_publishable(await cluster.import_state(), names) == names[first_publishable_hour:]
 
 
+async def test_labels_of_deleted_models_and_replaced_versions_stay_reserved(cluster):
+    for model_name, label in [("deleted", "converted"), ("other", "viewed"), ("other", "sold"), ("other", "sold")]:
+        commit = build_commit(await cluster.log.get_next_version(), state=RetrainState.PUBLISHED)
+        commit = replace(commit, model=replace(commit.model, label=label))
+        await cluster.log.append_commit(commit, FENCE, model_name=model_name)
+    await cluster.log.remove_model("deleted", FENCE)
+    await cluster.replica.wait_until_complete(5)
+    flip_byte(cluster.replica.index.get_entry_path(3))
+    assert set((await cluster.import_state()).reserved_labels.values()) == {"converted", "viewed", "sold"}
+
+
 async def test_revert_holds_although_the_reverted_entry_is_damaged(cluster):
     for hour in (1, 2, 3):
         await cluster.publish_snapshot(f"hour-{hour}")

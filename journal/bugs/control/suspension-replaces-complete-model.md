@@ -8,7 +8,7 @@ replaced that of 12,000.
 **Cause.** The rule was part of the test for a repetition, so it held only for the same retrain id and the same remaining files.
 
 **Fix.** Each publication records its sites in the snapshot's record. While one of them is suspended, a publishing retrain of that snapshot
-gets 409, whatever its settings or files, and one that was already queued fails with the same reason. A repetition of a complete
+gets 409, whatever its settings or files, and one that was already queued ends as superseded, with the same reason. A repetition of a complete
 retrain still returns its outcome. Each term first records the sites of the retained published retrains, which 0.5.0 did not.
 
 **Tests.** `tests/control/test_sites.py`, and the scenario "suspensions" of `tests/control/search.py`.

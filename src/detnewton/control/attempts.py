@@ -37,7 +37,7 @@ def is_in_service(state: ClusterState, retrain: Retrain, attempt: Attempt) -> bo
 
 def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: FileSet) -> bool:
     """Return whether another attempt on `files` would only reproduce the finished `attempt`, which still applies."""
-    if attempt.files is None or attempt.shard_errors:
+    if attempt.files is None or attempt.shard_errors or attempt.lacks_coefficients:
         return False
     is_restriction = attempt.state is RetrainState.PUBLISHED and files.is_restriction_of(attempt.files)
     if attempt.files.digest != files.digest and not is_restriction:
@@ -76,7 +76,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         report_outcome(draft, restore_result(draft, retrain))
         return
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
-        report_outcome(draft, finish_attempt(draft, retrain.id, Outcome(state=RetrainState.FAILED, reason=refusal)))
+        reason = f"superseded by the snapshot's published model: {refusal}"
+        report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.SUPERSEDED, reason))
         return
     reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
@@ -155,8 +156,13 @@ def fail_attempt(draft: StateDraft, command: commands.FailAttempt) -> None:
 def decide_outcome(state: ClusterState, retrain_id: str, outcome: Outcome, coverage: float) -> Outcome:
     """Return the outcome of an attempt whose optimizer and release gate have given `outcome`."""
     retrain = state.retrains[retrain_id]
-    time = retrain.request.snapshot.time
-    outcome = replace(outcome, logical_time=time and (time.scale, time.value), snapshot_pattern=retrain.request.pattern)
+    time, files = retrain.request.snapshot.time, retrain.attempt.files
+    outcome = replace(
+        outcome,
+        logical_time=time and (time.scale, time.value),
+        snapshot_pattern=retrain.request.pattern,
+        snapshot_key=files.snapshot_key if files else "",
+    )
     if not retrain.request.publish:
         if outcome.state is RetrainState.REJECTED:
             outcome = replace(outcome, reason=f"converged, but the release gate would reject it: {outcome.reason}")

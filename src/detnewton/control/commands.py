@@ -45,6 +45,8 @@ class SubmitRetrain(ClientCommand, frozen=True):
     listing: Listing
     allows_older: bool = False
     allows_label_change: bool = False
+    unusable_version: int | None = None
+    """That of the retrain's last converged attempt, if its coefficient file is pruned or lost."""
 
     def get_model_name(self) -> str:
         return self.request.model
@@ -140,6 +142,8 @@ class TrainedVersion(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_id: SnapshotId | None = None
     pattern: str = ""
     """`snapshot_id` and `pattern` are those of the retrain's request. `snapshot_id` is None if the entry lacks them."""
+    snapshot_key: str = ""
+    """Empty if the entry lacks it."""
     suspended_sites: tuple[str, ...] = ()
 
 

@@ -6,10 +6,12 @@ Both discard history, so they refuse the writes that precede them.
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
-from detnewton.control.commands import DeleteModel, RestoreCluster
+from detnewton.control.commands import DeleteModel, RestoreCluster, TrainedVersion
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
+from detnewton.control.state import ClusterState, Publication
+from detnewton.formats.reports import RetrainState
 
 REVISIONS_PER_SECOND = 1000
 """It exceeds the rate of commits, so the revisions after a restore are above those that the backup has missed."""
@@ -44,9 +46,20 @@ def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
     draft.update_cluster(registrations={})  # Corrections may have been registered since the backup.
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication
-        if publication and publication.retrain_id in (source.retrain_id, draft.state.aliases.get(source.retrain_id)):
+        if publication and _is_same_model(draft.state, publication, source):
             draft.update_model(source.model, publication=replace(publication, version=version))
         else:  # The backup has skipped the damaged entry of a later publication.
             choose_version(draft, source, version)
     for name in draft.state.models.keys() - {source.model for source in command.published.values()}:
         draft.update_model(name, publication=None)
+
+
+def _is_same_model(state: ClusterState, publication: Publication, source: TrainedVersion) -> bool:
+    """The attempts of a retrain share its id, so their versions are compared too."""
+    if publication.retrain_id not in (source.retrain_id, state.aliases.get(source.retrain_id)):
+        return False
+    if publication.chosen_version is not None:
+        return publication.chosen_version == source.version
+    retrain = state.retrains.get(publication.retrain_id)
+    attempts = filter(None, (retrain.attempt, retrain.result) if retrain else ())
+    return all((item.version or 0) <= source.version for item in attempts if item.state is RetrainState.PUBLISHED)

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from detnewton.control.draft import StateDraft
-from detnewton.control.state import Interruption, Origin, Retrain, Sampling
+from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.validation.ledger import ValidationResult, compute_settings_digest
@@ -83,7 +83,17 @@ def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_stated = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
     if is_stated and not (attempt.interruption and record and record.sampling):
-        draft.update_snapshot(request.model, request.snapshot.name, sampling=Sampling.from_settings(request.settings))
+        record_attempt_sampling(draft, request, attempt)
+
+
+def record_attempt_sampling(draft: StateDraft, request: TrainingRequest, attempt: Attempt) -> None:
+    draft.update_snapshot(
+        request.model,
+        request.snapshot.name,
+        sampling=Sampling.from_settings(request.settings),
+        sampling_key=attempt.files.snapshot_key if attempt.files else "",
+        sampling_version=attempt.rounds[-1].version if attempt.rounds else 0,
+    )
 
 
 def _record_served_evaluation(draft: StateDraft, retrain: Retrain) -> None:

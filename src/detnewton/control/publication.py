@@ -21,6 +21,7 @@ from detnewton.control.state import (
     Publication,
     Retrain,
     SnapshotId,
+    SnapshotRecord,
 )
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.snapshot_pattern import is_wrapping
@@ -95,14 +96,13 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
         retrain_id=retrain.id if retrain else source.retrain_id,
         snapshot=snapshot,
         coverage=source.coverage,
-        snapshot_key=files.snapshot_key if files else "",
+        snapshot_key=files.snapshot_key if files else source.snapshot_key,
         chosen_version=source.version,
     )
     _replace_publication(draft, source.model, publication, source.label, pattern)
     record_published_sites(draft, source.model, snapshot, files, source.suspended_sites)
     reserve_labels(draft, [source.label])  # An earlier release may have forgotten it.
-    if source.sampling is not None and not _has_recurred(draft.state.get_model(source.model), snapshot):
-        draft.update_snapshot(source.model, source.snapshot, sampling=source.sampling)
+    _record_chosen_sampling(draft, source, publication)
     _record_decision(draft, source.model)
     if last := draft.state.retrains.get(draft.state.get_model(source.model).last_retrain_id):
         is_withheld, last_snapshot = source.state is not RetrainState.PUBLISHED, last.request.snapshot
@@ -115,6 +115,18 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
         if other.request.model == source.model and has_started and (other.request.publish or not attempt.rounds):
             reason = f"restarted, because version {version} was published"
             draft.restart_attempt(other.id, reason=reason, verdicts={}, failed_check=None)
+
+
+def _record_chosen_sampling(draft: StateDraft, source: TrainedVersion, publication: Publication) -> None:
+    """A rate that was stated after `source` stays, unless it is known to be for the same files."""
+    model, key = draft.state.get_model(source.model), publication.snapshot_key
+    record = model.snapshots.get(source.snapshot, SnapshotRecord())
+    is_outdated = record.sampling_version > source.version and record.sampling_key != key
+    if source.sampling is not None and not is_outdated and not _has_recurred(model, publication.snapshot):
+        version = max(source.version, record.sampling_version)
+        draft.update_snapshot(
+            source.model, source.snapshot, sampling=source.sampling, sampling_key=key, sampling_version=version
+        )
 
 
 def confirm_version(draft: StateDraft, command: ConfirmVersion) -> None:

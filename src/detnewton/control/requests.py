@@ -9,7 +9,13 @@ from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, Su
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
-from detnewton.control.outcomes import finish_attempt, interrupt_attempt, record_expired_cancellation, report_outcome
+from detnewton.control.outcomes import (
+    finish_attempt,
+    interrupt_attempt,
+    record_attempt_sampling,
+    record_expired_cancellation,
+    report_outcome,
+)
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -17,7 +23,6 @@ from detnewton.control.state import (
     Interruption,
     Origin,
     Retrain,
-    Sampling,
     TrainingRequest,
 )
 from detnewton.formats.codec import compute_digest, encode_value
@@ -30,6 +35,7 @@ _RECORDED_MANIFEST_COUNT = 100
 
 
 def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
+    _mark_unusable_attempt(draft, command)
     state, request = draft.state, command.request
     previous = state.retrains.get(request.compute_id())
     retrain = replace(
@@ -50,6 +56,13 @@ def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
         enqueue_retrain(draft, retrain, command.listing)
 
 
+def _mark_unusable_attempt(draft: StateDraft, command: SubmitRetrain) -> None:
+    if command.unusable_version and (retrain := draft.state.retrains.get(command.request.compute_id())):
+        for name, attempt in (("attempt", retrain.attempt), ("result", retrain.result)):
+            if attempt and attempt.version == command.unusable_version:
+                draft.update_retrain(retrain.id, **{name: replace(attempt, lacks_coefficients=True)})
+
+
 def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -> Retrain:
     """Return the retrain of `request` with a new attempt, as it will be stored at the next revision."""
     retrain_id, revision = request.compute_id(), draft.state.revision + 1
@@ -67,8 +80,7 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
     if (previous := draft.state.retrains.get(retrain_id)) is None:
         cancelled_revision = draft.state.get_model(request.model).expired_cancellations.get(retrain_id, 0)
         return replace(retrain, cancelled_revision=cancelled_revision, is_resubmitted=bool(cancelled_revision))
-    has_converged = previous.is_finished and previous.attempt.state is not RetrainState.FAILED
-    result, number = previous.attempt if has_converged else previous.result, previous.attempt_count + 1
+    result, number = previous.converged_attempt, previous.attempt_count + 1
     return replace(
         retrain,
         attempt=replace(attempt, number=number, is_follow_up=bool(result and result.shard_errors)),
@@ -94,8 +106,8 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
         return False
     rollback = admission.describe_rollback(state.get_model(request.model), request.snapshot)
     if is_in_service(state, finished, attempt):
-        if attempt.shard_errors and rollback:
-            return False  # The refusal names the permission that its follow-up needs.
+        if attempt.lacks_coefficients or (attempt.shard_errors and rollback):
+            return False  # Any refusal names the permission that its next attempt needs.
         if not attempt.shard_errors and files.has_same_keys(earlier_files):
             # Other change times alone do not undo a decision or a queued request.
             return bool(rollback or admission.find_last_queued(state, request.model))
@@ -200,8 +212,7 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | No
         return
     if draft.is_informed(revision, model.service_revision):
         draft.update_model(retrain.request.model, service_revision=(current := draft.advance_revision()))
-        sampling = Sampling.from_settings(retrain.request.settings)
-        draft.update_snapshot(retrain.request.model, publication.snapshot.name, sampling=sampling)
+        record_attempt_sampling(draft, retrain.request, retrain.attempt)
         # A repetition ends no queued retrain, so it counts as the latest request only if there is none.
         if not draft.state.list_publishing(retrain.request.model):
             draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))

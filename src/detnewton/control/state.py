@@ -160,6 +160,8 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
     reserved_features: list[str] = []
+    lacks_coefficients: bool = False
+    """A request has found its model's coefficient file pruned or lost, so it answers no repetition."""
 
 
 class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -192,6 +194,11 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_finished(self) -> bool:
         return self.attempt.state in FINISHED_STATES
+
+    @property
+    def converged_attempt(self) -> Attempt | None:
+        """The last one that has ended with a converged model."""
+        return self.attempt if self.is_finished and self.attempt.state is not RetrainState.FAILED else self.result
 
     @property
     def is_cancelled(self) -> bool:
@@ -238,6 +245,9 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     published_time: LogicalTime | None = None
     """Some model in service has had the rows of each of `published_sites` in the snapshot of `published_time`."""
     sampling: Sampling | None = None
+    sampling_key: str = ""
+    sampling_version: int = 0
+    """The `FileSet.snapshot_key` for which `sampling` was stated, and the last round on those files, or else 0."""
     verdict: ValidationResult | None = None
 
 

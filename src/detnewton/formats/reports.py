@@ -201,7 +201,8 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     logical_time: tuple[str, int] | msgspec.UnsetType | None = msgspec.UNSET
     """In an entry: the scale and the value of the snapshot's time, if it has one. Release 0.5.0 does not state it."""
     snapshot_pattern: str | msgspec.UnsetType = msgspec.UNSET
-    """Stated together with `logical_time`."""
+    snapshot_key: str | msgspec.UnsetType = msgspec.UNSET
+    """`snapshot_pattern` and `snapshot_key`, which identifies its files, are stated together with `logical_time`."""
 
 
 class WorkerState(enum.StrEnum):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.draft import MAX_SNAPSHOT_COUNT, StateDraft
+from detnewton.control.labels import reserve_labels
 from detnewton.control.lifecycle import REVISIONS_PER_SECOND
 from detnewton.control.publication import end_refused_retrains
 from detnewton.control.state import (
@@ -24,7 +25,7 @@ from detnewton.control.state import (
 )
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.legacy.publications import PublicationHistory, read_history
+from detnewton.legacy.publications import PublicationHistory, read_history, read_logged_labels
 from detnewton.legacy.records import (
     KEY_PREFIX,
     PAGE_LENGTH,
@@ -81,6 +82,7 @@ async def import_state(store: StoreReader, log: VersionLog, config: DeploymentCo
         aliases=aliases,
     )
     draft = StateDraft(state, config, time.time())
+    reserve_labels(draft, await read_logged_labels(log))  # A backup may have skipped a damaged control state.
     for name in (name for name, model in models.items() if model.publication):
         end_refused_retrains(draft, name)
     return draft.state

@@ -11,7 +11,7 @@ from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.model import Model
 from detnewton.storage.errors import HistoryUnavailableError
-from detnewton.storage.log.entry import Channel, Entry
+from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, Channel, Entry
 from detnewton.storage.log.version_log import VersionLog
 
 logger = logging.getLogger(__name__)
@@ -96,6 +96,18 @@ async def read_history(log: VersionLog, model_name: str) -> PublicationHistory:
         baseline_samplings={name: Sampling(rate, sampling.columns) for name, rate in rates.items()},
         window_samplings=dict.fromkeys([*model.older_snapshots, model.snapshot], sampling),
     )
+
+
+async def read_logged_labels(log: VersionLog) -> set[str | None]:
+    """Return the label of each readable version that was saved with a control state, deleted models included."""
+    head, labels = log.get_channel(Channel.HEAD), set[str | None]()
+    for version in range(head.version if head else 0, 0, -1):
+        with suppress(HistoryUnavailableError):
+            if entry := await log.read_confirmed_version(version):
+                if entry.format_version < FIRST_FORMAT_WITH_ROOT:
+                    break
+                labels.add(entry.decode_model().label)
+    return labels
 
 
 async def _read_unpublished_label(log: VersionLog, model_name: str) -> str | None:

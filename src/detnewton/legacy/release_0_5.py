@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.draft import StateDraft
 from detnewton.control.labels import reserve_labels
+from detnewton.control.outcomes import record_attempt_sampling
 from detnewton.control.site_rows import record_published_sites
-from detnewton.control.state import ClusterState, TrainingRequest
+from detnewton.control.state import ClusterState, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import RetrainState
 
 
@@ -19,7 +20,18 @@ def upgrade_state(state: ClusterState, config: DeploymentConfig, now: float) -> 
             if attempt.state is RetrainState.PUBLISHED and (files := attempt.files):
                 request = retrain.request
                 record_published_sites(draft, request.model, request.snapshot, files, files.suspended_sites)
+    for retrain in sorted(state.retrains.values(), key=lambda item: -(item.attempt.version or 0)):
+        _identify_sampling(draft, retrain)
     return draft.state
+
+
+def _identify_sampling(draft: StateDraft, retrain: Retrain) -> None:
+    """If a snapshot's recorded rate names no files, and `retrain` has stated that rate, it is for those files."""
+    request, attempt = retrain.request, retrain.attempt if retrain.is_finished else retrain.result
+    record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
+    is_unidentified = record and not record.sampling_key and record.sampling == Sampling.from_settings(request.settings)
+    if is_unidentified and request.publish and attempt and attempt.files and attempt.rounds:
+        record_attempt_sampling(draft, request, attempt)
 
 
 def _has_current_time(state: ClusterState, request: TrainingRequest) -> bool:

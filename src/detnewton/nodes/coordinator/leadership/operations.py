@@ -1,6 +1,7 @@
 """Turns an operator's request into a command, with what that needs from the storage and the version log."""
 
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from detnewton.nodes.coordinator.reporting.retrain_lookup import (
 )
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER
+from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.entry import Channel, Entry
 
 
@@ -40,10 +42,25 @@ async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
         if isinstance(error, FirstSnapshotAbsentError):  # Otherwise its first file would count as all of it.
             request = replace(request, markers=tuple(marker or SUCCESS_MARKER for marker in request.markers))
         command = replace(command, request=request, listing=str(error))
+    command = replace(command, unusable_version=await _find_unusable_version(term, retrain_id))
     async with term.lock_writes((request.model, request.publish), is_request=True):
         term.requested_ids |= {retrain.id for retrain in term.state.list_running()} & {retrain_id}
         await term.save_command(command)
     return retrain_id
+
+
+async def _find_unusable_version(term: LeaderTerm, retrain_id: str) -> int | None:
+    """Return the version of the retrain's last converged attempt if no reachable replica has its coefficient file."""
+    retrain, entry = term.state.retrains.get(retrain_id), None
+    if retrain and (attempt := retrain.converged_attempt) and attempt.version:
+        with suppress(HistoryUnavailableError):
+            entry = await term.log.read_confirmed_version(attempt.version)
+    if entry is None or entry.coefficient_digest is None:
+        return None
+    with suppress(HistoryUnavailableError):
+        if await term.log.coefficients.find_file(entry.coefficient_digest):
+            return None
+    return entry.version
 
 
 async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None) -> Retrain:

@@ -81,6 +81,7 @@ async def read_trained_version(log: VersionLog, entry: Entry) -> TrainedVersion:
         sampling=get_stated_sampling(model, entry.format_version),
         snapshot_id=_get_snapshot_id(model.snapshot, entry.outcome),
         pattern=(entry.outcome and entry.outcome.snapshot_pattern) or "",
+        snapshot_key=(entry.outcome and entry.outcome.snapshot_key) or "",
         suspended_sites=tuple(model.suspended_sites or ()),
     )
 
