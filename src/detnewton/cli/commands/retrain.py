@@ -110,7 +110,7 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
         fields["initial_model"] = Model.load(arguments.initial_model)
     if arguments.files_from:
         with arguments.files_from as source:
-            fields["files"] = list(filter(None, source.read().splitlines()))
+            fields["files"] = list(filter(None, source.read().removeprefix("\ufeff").splitlines()))
     for name, default in (("publish", True), ("allow_older", False), ("allow_label_change", False)):
         if getattr(arguments, name) != default:
             fields[name] = not default
