@@ -25,10 +25,10 @@ from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.loading.chunks import Chunk, ChunkLoader, ChunkRoles, ChunkSummary, ColumnPlan, Segment
 from detnewton.loading.corrections import compute_corrections, select_readable_corrections
 from detnewton.loading.encoding_advice import explain_error
-from detnewton.loading.holdout import select_key_columns
 from detnewton.loading.id_blocks import SnapshotDictionaries, load_id_blocks
 from detnewton.loading.id_pages import is_flat_id_type
 from detnewton.model.encoding import Encoding, FeatureKind, group_feature_names, list_id_columns
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.model.scoring import fold_column_name
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
@@ -48,7 +48,7 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.id_columns import count_list_entries
+from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import may_have_large_pages
@@ -121,6 +121,9 @@ class Verification(Protocol):
     def verify_reads(self, report_progress: Callable[[], None]) -> None:
         """Verify every byte that was read from those files. This reads the rest of the blocks that they belong to."""
 
+    def verify_failed_reads(self) -> None:
+        """Verify the files, and the bytes that were read from them before a decoding error."""
+
     def verify_whole_files(self) -> None:
         """Verify the files by a separate read, whose result is cached."""
 
@@ -160,12 +163,18 @@ class SplitSource(NamedTuple):
         if self.verification:
             self.verification.verify_whole_files()
 
+    def may_have_corrupt_response(self, error: Exception) -> bool:
+        """Return whether `error` may be due to an object store's response, so that a second read can succeed."""
+        return isinstance(error, InputError) and not self.files[0].is_local
+
     def attribute_failure(self, error: Exception, size: SplitSize) -> tuple[Exception, SplitSize]:
-        """Return `error` and `size`, unless they may be those of other files than the expected ones."""
+        """Return `error` and `size`, unless they may be those of other bytes than the expected ones."""
         if self.verification and not isinstance(error, InputError):
             return error, SplitSize()
         try:
-            self.verify_whole_files()
+            self.check_unchanged()
+            if self.verification:
+                self.verification.verify_failed_reads()
         except DetnewtonError as cause:
             return cause.with_traceback(None) if isinstance(error, InputError) else error, SplitSize()
         return error, size
@@ -298,6 +307,8 @@ class FileColumns(NamedTuple):
     """As `fold_column_name` names them."""
     unmatched_patterns: dict[tuple[str, str], InputError]
     """See `narrow_settings`."""
+    stored_id_columns: list[StoredIdColumn]
+    """See `list_stored_id_columns`."""
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
@@ -310,7 +321,8 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
         has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
-        return FileColumns(names, has_rows, unselected_names, unmatched_patterns)
+        id_columns = list_stored_id_columns(table, divide_columns(names, settings)[1])
+        return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns)
 
 
 @dataclass(eq=False)
@@ -418,9 +430,6 @@ class SplitReader:
         names = [*get_role_columns(self.settings), *list_filter_columns(self.settings.row_filter), *plan.input_names]
         return FilePlan(plan, corrections, names + [name for item in corrections for name in item.column_names])
 
-    def _has_holdout(self) -> bool:
-        return self.settings.holdout_fraction > 0
-
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
         thread_count = _choose_file_thread_count(self.source)
@@ -442,8 +451,7 @@ class SplitReader:
                 if (sizes := self._layout.plans.setdefault(file_index, plan)) is not plan:
                     plan = replace(plan, **{name: getattr(sizes, name) for name in _SIZE_FIELDS})
                     names = [*names, *(sizes.list_names if file.is_splittable else sizes.input_names)]
-                key_names = select_key_columns(table) if file.metadata and self._has_holdout() else ()
-                spans = read_split_spans(table, list(dict.fromkeys([*names, *key_names])), split)
+                spans = read_split_spans(table, list(dict.fromkeys(names)), split)
                 if file.is_splittable:
                     spans = iter(listed_spans := list(spans))
                     row_count += sum(span.row_count for span in listed_spans)
@@ -456,7 +464,7 @@ class SplitReader:
                         raise InputError(plan.mismatch)
                     self.has_exact_features &= plan.mismatch is None
                     segment = Segment(span, f"file {table.path}", plan, roles, self.settings.holdout_fraction, seed)
-                    segment = replace(segment, file_index=file_index, holdout_columns=key_names)
+                    segment = replace(segment, file_index=file_index)
                     if plan.list_names:
                         segment = replace(
                             segment, list_length=count_list_entries(span, plan.list_names) / span.row_count

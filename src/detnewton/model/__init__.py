@@ -8,15 +8,15 @@ import os
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
 from detnewton.errors import InputError
-from detnewton.files import write_atomically
-from detnewton.model.encoding import Encoding, IdField
+from detnewton.files import lock_directory, write_atomically
+from detnewton.model.cached_attribute import CachedAttribute
+from detnewton.model.encoding import Encoding, IdField, has_typed_keys
 from detnewton.model.ids.coefficients import IdCoefficients
 
 if TYPE_CHECKING:  # NumPy is imported only when a model scores rows.
@@ -35,16 +35,18 @@ TYPED_FORMAT_VERSION = 4
 """Of a model with an `InputColumn.category_type`, which a version 3 reader ignores."""
 ID_FORMAT_VERSION = 5
 """Of a model with `Encoding.id_fields`, which a version 4 reader ignores."""
+TYPED_ID_FORMAT_VERSION = 6
+"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys."""
 
 
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
-        if not MODEL_FORMAT_VERSION <= self.format_version <= ID_FORMAT_VERSION:
+        if not MODEL_FORMAT_VERSION <= self.format_version <= TYPED_ID_FORMAT_VERSION:
             raise ValueError(
                 f"it has format_version {self.format_version}; "
-                f"this release reads {MODEL_FORMAT_VERSION} to {ID_FORMAT_VERSION}"
+                f"this release reads {MODEL_FORMAT_VERSION} to {TYPED_ID_FORMAT_VERSION}"
             )
 
 
@@ -103,7 +105,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     where: str | msgspec.UnsetType = msgspec.UNSET
     """The condition that selected the training rows. Evaluation applies it, and scoring does not."""
     format_version: int = MODEL_FORMAT_VERSION
-    """2 is raised to 3, 4 or 5 if the other fields require it."""
+    """2 is raised to 3, 4, 5 or 6 if the other fields require it."""
 
     def __post_init__(self) -> None:
         _FormatHeader(self.format_version)
@@ -116,7 +118,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if self.encoding is not None and any(column.category_type for column in self.encoding.columns):
             msgspec.structs.force_setattr(self, "format_version", TYPED_FORMAT_VERSION)
         if self.id_fields:
-            msgspec.structs.force_setattr(self, "format_version", ID_FORMAT_VERSION)
+            id_format_version = TYPED_ID_FORMAT_VERSION if has_typed_keys(self.id_fields) else ID_FORMAT_VERSION
+            msgspec.structs.force_setattr(self, "format_version", id_format_version)
         if self.ids and len(self.ids.id_counts) != len(self.id_fields):
             raise ValueError(f"ids has {len(self.ids.id_counts)} id_counts for {len(self.id_fields)} id_fields")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
@@ -138,7 +141,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def id_fields(self) -> tuple[IdField, ...]:
         return self.encoding.id_fields or () if self.encoding else ()
 
-    @cached_property
+    @CachedAttribute
     def id_scorer(self) -> IdScorer | None:
         if not self.id_fields:
             return None
@@ -150,7 +153,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
         return IdScorer(self.id_fields, self.ids, load_scoring_functions)
 
-    @cached_property
+    @CachedAttribute
     def scorer(self) -> Scorer:
         from detnewton.model.scoring import Scorer
         from detnewton.model.terms import build_terms
@@ -198,16 +201,19 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace `path` atomically and durably. The file of id coefficients, if any, is written beside it first.
 
-        The replaced model's file is then removed, unless other JSON in that directory names it.
+        The replaced model's file is then removed, unless other JSON in that directory names it. Saves to one
+        directory exclude each other; on a file system that cannot lock a directory, nothing is removed.
         """
-        replaced, directory = None, Path(os.path.realpath(path)).parent
-        if self.ids:
+        directory = Path(os.path.realpath(path)).parent
+        with lock_directory(directory) as is_locked:
+            replaced = None
             with suppress(InputError):
                 replaced = Path(path).is_file() and self._read_json(path).ids
-            write_atomically(directory / self.ids.file_name, self.ids.get_table().content)
-        write_atomically(Path(path), self.encode_json())
-        if replaced:
-            replaced.remove_unused_file(directory)
+            if self.ids:
+                write_atomically(directory / self.ids.file_name, self.ids.get_table().content)
+            write_atomically(Path(path), self.encode_json())
+            if replaced and is_locked:
+                replaced.remove_unused_file(directory)
 
     def add_ids(self, arrays: Mapping[str, tuple[np.ndarray, np.ndarray]], **values: Any) -> Model:
         """Return the model with id coefficients. The arguments are those of `IdCoefficients.from_arrays`."""

@@ -89,6 +89,10 @@ class VersionLog:
         """Notified after each new commit, and after a failed confirmation."""
         return self._follower.changes
 
+    def get_cluster_version(self) -> int:
+        """Return the `cluster_version` that the next commit would store."""
+        return max(self._follower.head.cluster_version, self._archive.get_common_cluster_version())
+
     def get_documents(self) -> Mapping[str, bytes]:
         """Return an immutable snapshot as of the same head as `get_channel`: the same object while it is unchanged."""
         return self._follower.documents
@@ -114,10 +118,18 @@ class VersionLog:
         return self._follower.get_channel(channel, model_name)
 
     async def wait_for_channel(
-        self, channel: Channel, after: int, timeout_seconds: float, model_name: str = DEFAULT_MODEL
+        self,
+        channel: Channel,
+        after: int,
+        timeout_seconds: float,
+        model_name: str = DEFAULT_MODEL,
+        min_version: int = 0,
     ) -> Entry | None:
-        """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`."""
-        return await self._waiters.wait_for_entry(channel, model_name, after, timeout_seconds)
+        """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`.
+
+        Also return None as soon as the channel's version, which is 0 after a deletion, is below `min_version`.
+        """
+        return await self._waiters.wait_for_entry(channel, model_name, after, timeout_seconds, min_version)
 
     async def read_version(self, version: int) -> Entry | None:
         await self._follower.confirm_head()
