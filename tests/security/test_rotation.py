@@ -150,3 +150,15 @@ def test_activation_signs_no_token_of_an_earlier_key(deployment_directory):
     result = run_command("credential", "rotate", "activate", *config)
     assert result.returncode == 2 and "small.json has an invalid token" in result.stderr
     assert "next phase is `activate`" in run_command("credential", "rotate", "finish", *config).stderr
+
+
+def test_finish_after_an_interrupted_activation_keeps_the_new_tokens(enter_phase, tmp_path):
+    """Release 0.5.0 wrote `authority.json` before the tokens."""
+    enter_phase("prepare")
+    old_contents = {path: path.read_text() for path in tmp_path.glob("*.token")}
+    enter_phase("activate")
+    for path, content in old_contents.items():
+        path.write_text(content)
+    replica = enter_phase("finish")
+    for role in (Role.OPERATOR, Role.READER):
+        assert replica.identify_role(read_token(tmp_path, role)) is role

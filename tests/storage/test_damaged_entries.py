@@ -20,7 +20,7 @@ from testing.retrains import publish_snapshot
 from testing.shards import write_shards
 from testing.snapshot_files import write_snapshots
 from testing.waiting import wait_until
-from tests.storage.replicas import FENCE, build_commit, flip_byte, publish_versions
+from tests.storage.replicas import FENCE, append_id_model, build_commit, flip_byte, publish_versions
 
 MODEL_NAMES = ("default", "second", "third")
 VERSION_COUNT = 14
@@ -189,3 +189,19 @@ def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, t
     assert send_request(f"{restored.urls[0]}/v1/models/published?model=deleted", restored.reader_token)[0] == 404
     restored.stop()
     run_audit(restored.state_directory)
+
+
+async def test_pruned_version_does_not_replace_a_lost_publication(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    for content, name in [(b"pruned", "default"), (b"lost", "default"), (b"intact", "other")]:
+        await append_id_model(replica, content, name)
+    await replica.log.coefficients.prune_files(2, FENCE)
+    await replica.stop()
+    flip_byte(replica.index.get_entry_path(2))
+    report = create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True)
+    assert "model 'default' has no version in service: version 1 was pruned" in report.omissions
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 10)
+    (restored,) = await start_replicas(1, name="restored")
+    assert await restored.log.read_channel(Channel.PUBLISHED) is None
+    assert (await restored.log.read_channel(Channel.PUBLISHED, "other")).source_version == 3
+    assert create_backup(restored.data_directory, tmp_path / "next-backup").omissions == []

@@ -31,6 +31,7 @@ def test_backup_of_a_stopped_replica_names_what_it_lacks(start_cluster, tmp_path
     source = get_data_directory(cluster, "replica-2")
     wait_until(lambda: VersionIndex(source).read_state().complete_version > version)  # The renewal is the last version.
     assert create_backup(source, tmp_path / "running").omissions == []
+    assert VersionIndex(source).read_replica_list().own_name == "replica-2"
     cluster.kill_node("replica-2")
     assert create_backup(source, tmp_path / "current").omissions == []
 
@@ -160,3 +161,27 @@ async def test_list_of_the_newest_disk_decides_whether_all_disks_are_present(sta
     shutil.rmtree(other.data_directory)
     with pytest.raises(HistoryUnavailableError, match="no replica answers"):
         await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")
+
+
+@pytest.mark.parametrize(
+    ("disks", "is_accepted"),
+    [
+        ({"first": ("a", "abc"), "second": ("b", "abc")}, True),
+        ({"a": (None, "abc"), "b": (None, "abc")}, True),
+        ({"a": ("a", "abc"), "c": ("c", "cde"), "d": ("d", "cde")}, True),
+        ({"a": ("a", "abc"), "copy": ("a", "abc"), "second-copy": ("a", "abc")}, False),
+        ({"a": (None, "abc"), "a.old": (None, "abc")}, False),
+        ({"a": ("a", "abc"), "b": ("b", "abc"), "c": ("c", "cde")}, False),
+    ],
+)
+async def test_each_current_replica_counts_once(start_replicas, tmp_path, disks, is_accepted):
+    """`disks` has, by directory, its replica's name and the names in its list."""
+    (replica,) = await start_replicas(1)
+    await publish_versions(replica, 1)
+    await replica.stop()
+    for directory_name, (own_name, names) in disks.items():
+        index = VersionIndex(shutil.copytree(replica.data_directory, tmp_path / "disks" / directory_name))
+        urls = dict.fromkeys(names, replica.url)
+        index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=own_name))
+    with nullcontext() if is_accepted else pytest.raises(HistoryUnavailableError, match="no replica answers"):
+        assert (await asyncio.to_thread(create_backup, tmp_path / "disks", tmp_path / "backup")).omissions == []

@@ -5,7 +5,7 @@ Each phase stores its result in `authority.json` and derives the other files fro
 
 import enum
 import secrets
-from collections.abc import Set
+from collections.abc import Callable, Set
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -27,6 +27,7 @@ from detnewton.security.tokens import Role, sign_claims
 CERTIFICATES = "certificates"
 SIGNING_KEY = "signing-key"
 ROTATION_TARGETS = (*map(str, Role), SIGNING_KEY, CERTIFICATES)
+_CLIENT_ROLES = (Role.OPERATOR, Role.READER)
 
 
 class RotationPhase(enum.StrEnum):
@@ -45,27 +46,32 @@ def rotate_authority(directory: str, phase: RotationPhase, targets: Set[str]) ->
     """
     layout = CredentialLayout(directory)
     authority = read_secrets(layout.authority_path, AuthoritySecrets)
+    previous_rotation = authority.rotation
     if phase is RotationPhase.PREPARE:
         authority = _prepare_rotation(authority, targets)
     else:
-        targets = _get_targets(authority.rotation) if authority.rotation else set()
+        targets = _get_targets(previous_rotation) if previous_rotation else set()
         authority = _activate_rotation(authority) if phase is RotationPhase.ACTIVATE else _finish_rotation(authority)
     rotation = authority.rotation
     other_certificate = rotation.other_ca.certificate if rotation and rotation.other_ca else ""
-    # The workers' files come first, so that no interruption lets `finish` drop the key of one of them.
+    # These precede `authority.json`, so that no interruption lets `finish` drop a worker's key or a token's only copy.
     files = _sign_worker_files(layout, authority) if rotation and rotation.is_active and rotation.signing_key else {}
-    files |= {
-        layout.authority_path: encode_secrets(authority),
-        layout.ca_certificate_path: authority.ca.certificate + other_certificate,  # `read_expiry_time` takes the first.
-    }
-    for role in (Role.OPERATOR, Role.READER):
-        if rotation is None:
-            layout.get_next_token_path(role).unlink(missing_ok=True)
-        elif role in rotation.tokens:
-            path = layout.get_token_path(role) if rotation.is_active else layout.get_next_token_path(role)
-            files[path] = f"{rotation.tokens[role]}\n"
+    if previous_rotation and phase is not RotationPhase.PREPARE:
+        files |= _build_token_files(previous_rotation, layout.get_token_path)
+    files[layout.authority_path] = encode_secrets(authority)
+    # `read_expiry_time` takes the first certificate.
+    files[layout.ca_certificate_path] = authority.ca.certificate + other_certificate
+    if rotation and phase is RotationPhase.PREPARE:
+        files |= _build_token_files(rotation, layout.get_next_token_path)
     write_credential_files(files, is_durable=True)
+    if phase is RotationPhase.FINISH:
+        for role in _CLIENT_ROLES:
+            layout.get_next_token_path(role).unlink(missing_ok=True)
     return set(targets)
+
+
+def _build_token_files(rotation: CredentialRotation, get_path: Callable[[Role], Path]) -> dict[Path, str]:
+    return {get_path(role): f"{token}\n" for role, token in rotation.tokens.items() if role in _CLIENT_ROLES}
 
 
 def _get_targets(rotation: CredentialRotation) -> set[str]:

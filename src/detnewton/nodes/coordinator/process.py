@@ -91,7 +91,7 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
 
         async def store_replica_list() -> None:
             urls = dict(sorted({**consensus.peer_urls, name: identity.url}.items()))
-            await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))
+            await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate, own_name=name))
 
         await store_replica_list()
         opened_history.set_result(history)

@@ -76,6 +76,8 @@ class HistoryCopy:
     ) -> None:
         self.may_lack_publication = False
         """Whether a lost version, of this copy or an earlier one, may have replaced one of the published models."""
+        self.pruned_model_names: set[str] = set()
+        """The models whose last intact publication has been pruned, because a lost one had replaced it."""
         self._lost_versions: list[int] = []
         self._has_skipped_entry = False
         self._sources = list(sources)
@@ -126,9 +128,18 @@ class HistoryCopy:
         if self._damaged_version:
             omissions.append(f"the rounds up to version {self._damaged_version} cannot all be replayed")
         for name, state in newest.models.items():
+            if state.published_version and self._is_pruned(state.published_version):
+                self.pruned_model_names.add(name)
+                omissions.append(
+                    f"model {name!r} has no version in service: version {state.published_version} was pruned"
+                )
             if state.published_checkpoint and not self._target.blobs.has_blob(state.published_checkpoint.digest):
                 omissions.append(f"model {name!r} lacks its gate's baseline: its next retrain may need an override")
         return omissions
+
+    def _is_pruned(self, version: int) -> bool:
+        digest = self._target.read_entry(version).entry.coefficient_digest
+        return digest is not None and digest not in self._target.state.coefficient_versions
 
     def _copy_coefficients(self, digest: str, version: int) -> bool:
         """Return whether the copy has the file."""

@@ -91,8 +91,10 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
-        if copy.may_lack_publication and list_published_models and (documents := _read_documents(target)):
-            _remove_deleted_models(target, list_published_models(documents))
+        if copy.may_lack_publication:
+            documents = _read_documents(target)
+            published_names = list_published_models(documents) if list_published_models and documents else None
+            _remove_withdrawn_models(target, copy.pruned_model_names, published_names)
         if minimum_version and not target.state.version:
             target.append_entries([_build_initial_placeholder()])
         if target.state.version:
@@ -146,10 +148,12 @@ def _read_documents(index: VersionIndex) -> dict[str, bytes]:
     return {name: get_blob_content(index.blobs.read_blob(digest)) for name, digest in digests.items()}
 
 
-def _remove_deleted_models(target: VersionIndex, published_names: Set[str]) -> None:
+def _remove_withdrawn_models(target: VersionIndex, pruned_names: Set[str], published_names: Set[str] | None) -> None:
+    """`published_names` are those of the control state, or None if that is unknown."""
     parent = target.read_resolved_entry(target.state.version)
     for name, state in sorted(parent.entry.models.items()):
-        if state.published_version and name not in published_names:
+        is_deleted = state.published_version and published_names is not None and name not in published_names
+        if is_deleted or name in pruned_names:
             parent = build_removal_entry(name, parent, parent.entry.committed_at)
             target.append_entries([parent])
 

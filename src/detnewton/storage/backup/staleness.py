@@ -6,7 +6,7 @@ The disk of a stopped or cut-off replica does not show whether the others have c
 import asyncio
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import aiohttp
@@ -35,25 +35,42 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
 
     Advances the states of running sources. A backup is no part of a deployment, and needs no proof.
     """
-    listing_sources = [source for source in sources if source.replica_list_path.exists()]
-    disks = [source for source in sources if source in listing_sources or source.has_store()]
+    disks = [source for source in sources if source.replica_list_path.exists() or source.has_store()]
     if not disks:
         return
-    replicas = _read_replica_list(listing_sources) if listing_sources else None
+    lists = _read_replica_lists(disks)
+    # A change of the replicas is no commit, so each of the newest disks may have the current list.
+    newest_number = max((disk.state.head.sequence_number for disk in lists), default=0)
+    newest_lists = {
+        frozenset(item.urls): item for disk, item in lists.items() if disk.state.head.sequence_number == newest_number
+    }
+    names = {disk: (lists[disk].own_name if disk in lists else None) or disk.path.parent.name for disk in disks}
+    for replicas in newest_lists.values() or (None,):
+        _check_replica_set(sources, names, replicas)
+
+
+def _check_replica_set(
+    sources: Sequence[VersionIndex], names: Mapping[VersionIndex, str], replicas: ReplicaList | None
+) -> None:
+    """`names` has each disk's replica. A replica counts once, and only if it is among `replicas`."""
+    disks = list(names)
     if replicas:
         replica_count, cause = len(replicas.urls), "no replica answers"
+        names = {disk: name for disk, name in names.items() if name in replicas.urls}
     else:
         is_single = any((source.store_path / DATABASE_NAME).exists() for source in sources)
         replica_count = 1 if is_single else _MAX_REPLICA_COUNT
         cause = "no replica can be asked, because history/replicas is missing, as it is before release 0.4.0"
-    if len(disks) >= replica_count and _wait_for_indexing(disks) is None:
+    has_all_disks = replica_count == 1 or len(set(names.values())) >= replica_count
+    committed_names = {name for disk, name in names.items() if disk.state.head.sequence_number}
+    if has_all_disks and _wait_for_indexing(disks) is None:
         return
     if replicas and (answers := _collect_answers(replicas)):
         for health in answers[-1:] if answers[-1].is_ready else answers:
             _wait_for_changes(sources, health)
         if answers[-1].is_ready:
             return
-    elif len(disks) < replica_count and _count_committed_disks(disks) < compute_majority(replica_count):
+    elif not has_all_disks and len(committed_names) < compute_majority(replica_count):
         version = max(source.state.version for source in sources)
         raise HistoryUnavailableError(
             f"{cause}: if one continued after the source had stopped, it has versions above {version} or other changes"
@@ -64,10 +81,6 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
             f"the source may lack {f'version {head.version}' if is_version else 'a change of the control state'}: "
             f"it holds a part of commit {head.sequence_number}, and only a ready replica shows whether that was saved"
         )
-
-
-def _count_committed_disks(disks: Sequence[VersionIndex]) -> int:
-    return sum(disk.state.head.sequence_number > 0 for disk in disks)
 
 
 def _wait_for_indexing(disks: Sequence[VersionIndex]) -> Head | None:
@@ -92,13 +105,18 @@ def _reload_states(sources: Sequence[VersionIndex]) -> None:
             source.state = source.read_state()
 
 
-def _read_replica_list(sources: Sequence[VersionIndex]) -> ReplicaList:
-    """Prefer the newest source's: the set of replicas may have changed since an older one stopped."""
-    sources = sorted(sources, key=lambda source: -source.state.head.sequence_number)
-    for source in sources[:-1]:
-        with suppress(CorruptFileError):
-            return source.read_replica_list()
-    return sources[-1].read_replica_list()
+def _read_replica_lists(disks: Sequence[VersionIndex]) -> dict[VersionIndex, ReplicaList]:
+    """Raise `CorruptFileError` if disks have the file, and none is intact."""
+    lists, errors = {}, []
+    for disk in disks:
+        try:
+            if disk.replica_list_path.exists():
+                lists[disk] = disk.read_replica_list()
+        except CorruptFileError as error:
+            errors.append(error)
+    if errors and not lists:
+        raise errors[-1]
+    return lists
 
 
 def _collect_answers(replicas: ReplicaList) -> list[Health]:

@@ -8,3 +8,5 @@ class ReplicaList(Document, frozen=True, kw_only=True):
     """By name, including the replica that stores the list."""
     ca_certificate: str | None
     """In PEM format. None if TLS is off."""
+    own_name: str | None = None
+    """Of the replica that stores the list. Releases up to 0.5.0 omit it."""
