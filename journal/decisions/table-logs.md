@@ -22,7 +22,7 @@ traced through the log, so that a compaction is no correction.
 
 The library parses every statistic. The replay reads five fields of the checkpoint, takes `numRecords` from the start of the statistics, and keeps the
 last three versions. It was the second choice, because it duplicates a part of the protocol; tests compare its files and vectors with the library's.
-`deltalake` still gives the version, the protocol and the schema.
+`deltalake` gave the version, the protocol and the schema, until the replay [took those over](../bugs/readers/table-log-ignores-the-stores-settings.md).
 
 ## Listing an Iceberg table
 
@@ -40,6 +40,8 @@ They were chosen by path and row index, which a compaction changes.
 
 Equal keys share their result, so two binary features would hold out whole cells. Choosing by index only the rows that repeat within a span was
 rejected, because spans differ between workers. The decision is made for each file, from its first rows.
+
+Option 3 was later [removed](../bugs/readers/table-holdout-depends-on-the-label.md), because its sample was biased. Rows are again chosen by path and index.
 
 ## Partition keys
 

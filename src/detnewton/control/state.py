@@ -129,6 +129,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One run of a retrain, on fixed files and against one model in service."""
 
     number: int
+    """With its retrain's id, it identifies the attempt, also after a deletion or an expiry."""
     origin: Origin
     submitted_at: float
     """Unix time. An attempt that replaces an unfinished one keeps it, and `queue_position` too."""
@@ -139,7 +140,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     files: FileSet | None = None
     """None until the snapshot is complete."""
     reserved_columns: tuple[str, ...] = ()
-    """Those that other models implied when the files were fixed."""
+    """The other labels, and an offset that the model does not inherit, when the files were fixed."""
     verdicts: dict[str, ValidationResult] = {}
     failed_check: FailedCheck | None = None
     """`verdicts` and `failed_check` are the findings of the attempts that this one continues with a shorter window."""
@@ -158,6 +159,7 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     gate: GateReport | None = None
     served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
+    reserved_features: list[str] = []
 
 
 class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -168,6 +170,9 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     result: Attempt | None = None
     """The last attempt before `attempt` that ended with a converged model."""
     attempt_count: int = 1
+    """The highest `Attempt.number` so far."""
+    attempt_offset: int = 0
+    """`ClusterState.discarded_attempt_number` when the record was created. Its attempts are numbered above it."""
     requested_at: float
     request_revision: int
     """`requested_at` and `request_revision` are those of the last request for it."""
@@ -180,8 +185,17 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Both permissions end with the model's next decision."""
 
     @property
+    def attempt_ordinal(self) -> int:
+        """The number of `attempt` that users see, which starts at 1."""
+        return self.attempt.number - self.attempt_offset
+
+    @property
     def is_finished(self) -> bool:
         return self.attempt.state in FINISHED_STATES
+
+    @property
+    def is_cancelled(self) -> bool:
+        return self.cancelled_revision > self.request_revision
 
     @property
     def is_runnable(self) -> bool:
@@ -191,6 +205,12 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def target(self) -> tuple[str, bool]:
         """A model's publishing retrains are one target, and its candidates are another."""
         return self.request.model, self.request.publish
+
+    def list_implied_columns(self) -> tuple[str, ...]:
+        """Return the `Attempt.reserved_columns` that the request would otherwise select."""
+        requested = self.request.settings
+        reserved = reserve_columns(requested, set(self.attempt.reserved_columns)).reserved_columns or ()
+        return tuple(sorted(set(reserved).difference(requested.reserved_columns or ())))
 
 
 class Sampling(msgspec.Struct, frozen=True, array_like=True):
@@ -214,6 +234,9 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     site_keys: dict[str, str] = {}
     previous_site_keys: dict[str, str] = {}
     """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
+    published_sites: tuple[str, ...] = ()
+    published_time: LogicalTime | None = None
+    """Some model in service has had the rows of each of `published_sites` in the snapshot of `published_time`."""
     sampling: Sampling | None = None
     verdict: ValidationResult | None = None
 
@@ -248,6 +271,12 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """The most recent ones, and not only the highest, so that a leader whose clock is ahead suppresses none."""
     last_snapshot: str | None = None
     last_retrain_id: str | None = None
+    """Its retrain does not expire, because a later due time can name the same snapshot."""
+
+    @property
+    def is_stopped(self) -> bool:
+        """An operator has paused it, by the command or by disabled settings."""
+        return self.is_paused or (self.override is not None and not self.override.enabled)
 
 
 class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -266,6 +295,8 @@ class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Of the last *decision*: a revert, an override, a promotion, or a publication that needed a permission."""
     expired_cancellation_revision: int = 0
     """The highest `cancelled_revision` among its retrains that have expired."""
+    expired_cancellations: dict[str, int] = {}
+    """By id: the `cancelled_revision` of each publishing retrain that has expired while it was cancelled."""
     last_retrain_id: str = ""
     last_outcome: RetrainState | None = None
     """`last_retrain_id` and `last_outcome` are of the publishing retrain that finished last."""
@@ -303,9 +334,15 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     site_revisions: dict[str, int] = {}
     """At which each site was last suspended or resumed."""
     models: dict[str, ModelRecord] = {}
-    deleted_labels: dict[str, str] = {}
-    """By deleted model. The files still have these columns, and another model must not learn from them."""
+    reserved_labels: dict[str, str] = msgspec.field(default_factory=dict, name="deleted_labels")
+    """The values are all labels that were ever requested. The files have these columns, but they are no features.
+
+    Release 0.5.0 stores a deleted model's label here under that model's name. The other keys begin with "/", as no
+    model's name does, so a leader of that release keeps and applies them.
+    """
     retrains: dict[str, Retrain] = {}
+    discarded_attempt_number: int = 0
+    """The highest `Attempt.number` of the retrains that were deleted or have expired."""
     workers: dict[str, ExpectedWorker] = {}
     registrations: dict[str, StoredRegistration] = {}
     """By snapshot name."""
