@@ -41,6 +41,8 @@ async def test_emptied_replica_fetches_the_file_of_an_expired_version(start_repl
     await replicas[2].start()
 
     await wait_until_async(lambda: all(item.index.blobs.has_blob(commit.coefficient_digest) for item in replicas))
+    await replicas[2].wait_until_complete(2)
+    await wait_until_async(lambda: replicas[2].index.read_state().must_hold_coefficients(1))
 
 
 async def test_replica_without_the_file_of_an_expired_version_does_not_count_for_a_new_replica_set(start_replicas):

@@ -1,6 +1,6 @@
 """The offline audit of the version chain and the round records. It only reads, so the cluster may be running."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -52,6 +52,7 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
     expired_count = 0
     versions_by_digest: dict[str, int] = {}
     coefficient_versions: dict[str, int] = {}
+    first_versions: dict[str, int] = {}
     parent: Entry | None = None
     for encoded in iterate_chain(indexes[:1]):
         entry = encoded.entry
@@ -59,6 +60,8 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         for index in indexes:
             _check_replica_copy(index, encoded)
         coefficient_versions = entry.update_coefficient_versions(coefficient_versions)
+        if entry.coefficient_digest:
+            first_versions.setdefault(entry.coefficient_digest, entry.version)
         for index in (index for index in indexes if index.state.version == entry.version):
             subject = f"the list of coefficient files in {index.state_path}"
             check_equal(entry.version, subject, index.state.coefficient_versions, coefficient_versions)
@@ -73,7 +76,7 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         parent = entry
     for index in indexes:
         _check_documents(index)
-    _check_coefficient_files(indexes)
+    complete_version = _check_coefficient_files(indexes, first_versions)
     _verify_blob_files(indexes, coefficient_versions | versions_by_digest)
     results = dict(zip(retained_rounds, replay_versions(indexes, retained_rounds), strict=True))
     version_count, replayed_count = indexes[0].state.version, sum(item.is_replayed for item in results.values())
@@ -89,9 +92,9 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
         replayed_count=replayed_count,
         expired_count=expired_count + len(retained_rounds) - replayed_count,
         lagging_replicas={
-            index.path.parent.resolve().name: index.state.complete_version
+            index.path.parent.resolve().name: version
             for index in indexes
-            if index.state.complete_version < version_count
+            if (version := min(index.state.complete_version, complete_version)) < version_count
         },
     )
 
@@ -149,12 +152,19 @@ def _check_blobs_exist(indexes: Sequence[VersionIndex], entry: Entry) -> None:
             read_blob(indexes, entry.version, digest)
 
 
-def _check_coefficient_files(indexes: Sequence[VersionIndex]) -> None:
-    """One replica must hold each file that has not been pruned, even if its version's record has expired."""
+def _check_coefficient_files(indexes: Sequence[VersionIndex], first_versions: Mapping[str, int]) -> int:
+    """One replica must hold each file that has not been pruned, even if its version's record has expired.
+
+    `first_versions` has the version that saved each file. Return the last version before a file that all lag behind.
+    """
+    complete_version = indexes[0].state.version
     for digest, version in indexes[0].state.coefficient_versions.items():
         is_accounted = any(index.blobs.has_blob(digest) or digest in index.state.lost_digests for index in indexes)
         if not is_accounted and digest in indexes[0].read_state().coefficient_versions:
-            raise AuditError(f"version {version} violates P2: {indexes[0].blobs.get_path(digest)} is missing")
+            if any(index.state.must_hold_coefficients(first_versions[digest]) for index in indexes):
+                raise AuditError(f"version {version} violates P2: {indexes[0].blobs.get_path(digest)} is missing")
+            complete_version = min(complete_version, first_versions[digest] - 1)
+    return complete_version
 
 
 def _verify_blob_files(indexes: Sequence[VersionIndex], versions_by_digest: dict[str, int]) -> None:

@@ -123,7 +123,8 @@ class HistoryCopy:
             if not self._copy_coefficients(digest, version):
                 lost_digests |= {digest}
                 omissions.append(f"version {version} lacks its coefficient file, and cannot be served")
-        self._target.update_state(lost_digests=frozenset(self._target.blobs.select_absent(lost_digests)))
+        absent_digests = frozenset(self._target.blobs.select_absent(lost_digests))
+        self._target.update_state(lost_digests=absent_digests, deferred_version=0)
         self._target.mark_complete(newest.version)
         if self._damaged_version:
             omissions.append(f"the rounds up to version {self._damaged_version} cannot all be replayed")

@@ -64,8 +64,13 @@ class IndexState(Document, frozen=True, kw_only=True):
     """
     coefficient_versions: dict[Digest, int] = {}  # noqa: RUF012
     """By coefficient file that no entry has pruned: the newest version that has it."""
+    deferred_version: int = 0
+    """Up to it, versions expired before the replica had their blobs, and the repair has yet to fetch coefficients."""
     eviction_ids: dict[str, int] = msgspec.field(default_factory=dict)
     """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
+
+    def must_hold_coefficients(self, version: int) -> bool:
+        return max(self.deferred_version, self.skipped_version) < version <= self.complete_version
 
     def get_retained_versions(self) -> range:
         return range(self.expired_version + 1, self.version + 1)
@@ -355,8 +360,15 @@ class VersionIndex:
         """Allow the records up to `version` to be deleted, except the newest."""
         with self._lock:
             expired_version = max(self.state.expired_version, min(version, self.state.version - 1))
-            complete_version = max(self.state.complete_version, expired_version)
-            self.update_state(expired_version=expired_version, complete_version=complete_version)
+            changes = {"expired_version": expired_version}
+            if expired_version > self.state.complete_version:
+                changes |= {"complete_version": expired_version, "deferred_version": expired_version}
+            self.update_state(**changes)
+
+    def clear_deferred_version(self, expected_version: int) -> None:
+        with self._lock:
+            if self.state.deferred_version == expected_version:
+                self.update_state(deferred_version=0)
 
     def update_state(self, **changes: int | frozenset[str] | dict[str, int] | Head) -> None:
         with self._lock:

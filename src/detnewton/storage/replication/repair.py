@@ -52,11 +52,13 @@ class Repairer:
 
     async def _fetch_missing_coefficients(self) -> None:
         """Newest first. They outlive the records of their versions."""
-        versions, lost_digests = self._index.state.coefficient_versions, self._index.state.lost_digests
+        state = self._index.state
+        versions, lost_digests = state.coefficient_versions, state.lost_digests
         digests = await asyncio.to_thread(self._index.blobs.select_absent, versions.keys() - lost_digests)
         for digest in sorted(digests, key=versions.__getitem__, reverse=True):
             if not await self._archive.repair_blob(digest) and digest in self._index.state.coefficient_versions:
                 logger.error("no reachable replica has the coefficient file of version %d", versions[digest])
+        await self._archive.local.run_write(partial(self._index.clear_deferred_version, state.deferred_version))
 
     async def scrub_files(self) -> None:
         """Verify every checksum, then repair. A corrupt file stays in place until it is replaced, for the audit."""
