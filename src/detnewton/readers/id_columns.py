@@ -1,17 +1,19 @@
 """Reads the columns of id fields from a span, for training and for `predict`."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 
 from detnewton.errors import CellError
 from detnewton.model.arrow_arrays import mask_column
-from detnewton.model.encoding import IdColumn
+from detnewton.model.encoding import IdColumn, IdField, list_id_columns
+from detnewton.model.id_types import IdType, StoredIdColumn
+from detnewton.model.ids.arrow_cells import choose_id_type
 from detnewton.model.ids.cells import IdCells
 from detnewton.model.ids.fields import FieldEntries, convert_id_column
 from detnewton.readers import cells
 from detnewton.readers.csv.header import ENCODING_ADVICE
-from detnewton.readers.table_file import RowSpan, read_column_parts
+from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
 
 def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
@@ -24,9 +26,31 @@ def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEn
                 stored = cells.convert_column(stored, name, part, allows_missing=True)
             elif part.text_source:
                 _check_utf8(stored)
+                if column.is_list and column.id_type:
+                    _check_no_written_list(stored)
             yield convert_id_column(column, stored)
         except CellError as error:
             raise cells.describe_cell(name, part, error.row_index, str(error)) from None
+
+
+def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[StoredIdColumn]:
+    """Return the columns of `fields` with the `id_type` and the `is_list` that the file's schema declares."""
+    columns = []
+    for column in list_id_columns(fields):
+        name = table.resolve_name(column.name)
+        data_type = table.vector_types.get(name) or table.schema.field(name).type
+        id_type = IdType.TEXT if table.is_text else choose_id_type(data_type)
+        columns.append(StoredIdColumn(column.name, id_type, pa.types.is_nested(data_type)))
+    return columns
+
+
+def _check_no_written_list(column: pa.ChunkedArray) -> None:
+    """A CSV writer stores a list as its text, which would be one unseen id."""
+    import pyarrow.compute as pc
+
+    index = pc.index(pc.match_substring_regex(column.cast(pa.large_binary()), r"(?s)^\s*\[.*\]\s*$"), True).as_py()
+    if index >= 0:
+        raise CellError(index, "it holds lists of ids, which CSV cannot store: use Parquet or Arrow")
 
 
 def _check_utf8(column: pa.ChunkedArray) -> None:
