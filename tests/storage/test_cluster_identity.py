@@ -215,3 +215,61 @@ async def test_higher_cluster_version_is_refused_in_the_store_and_on_the_disk(st
     write_checksummed_file(replica.index.state_path, msgspec.json.encode(state), tmp_path)
     with pytest.raises(UnsupportedFormatError, match=f"cluster_version {CLUSTER_VERSION + 1}"):
         await replica.start()
+
+
+@pytest.fixture
+async def restore_twice(restore_deployment, start_replicas, tmp_path):
+    """Return a replica of an abandoned restore, and the replicas of another restore with the same arguments."""
+
+    async def restore_replicas(replica_count):
+        _, (abandoned,) = await restore_deployment(1)
+        for seed in range(3):
+            await abandoned.append_commit(state=RetrainState.PUBLISHED, seed=seed)
+        await abandoned.stop()
+        for index in range(replica_count):
+            restore_backup(tmp_path / "backup", tmp_path / f"second/replica-{index}", 0)
+        replicas = await start_replicas(replica_count, name="second")
+        await replicas[0].log.save_documents({"queue": b"second"}, FENCE)
+        for replica in replicas:
+            await replica.log.confirm_head()
+        return abandoned, replicas
+
+    return restore_replicas
+
+
+async def test_empty_replica_copies_nothing_from_another_restore_of_the_same_backup(restore_twice, tmp_path):
+    abandoned, (old, emptied, current, *_) = await restore_twice(5)
+    await stop_replicas([old, emptied])
+    replace_disk(old, abandoned.data_directory)
+    shutil.rmtree(emptied.data_directory)
+    await old.serve_routes()
+    await emptied.start()
+    assert await read_documents(emptied) == await read_documents(current) == {"queue": b"second", "rates": b"0.5"}
+    assert emptied.index.read_state().version == 1
+    with pytest.raises(ForeignDiskError):
+        await old.history.catch_up()
+    with pytest.raises(InputError, match="a restore separates"):
+        create_backup(tmp_path / "second", tmp_path / "refused")
+
+
+async def test_disk_with_only_the_backup_joins_its_restore_but_decides_between_no_two(restore_twice, tmp_path):
+    abandoned, (old, restored, current) = await restore_twice(3)
+    cluster_id = current.log.cluster_id
+    await stop_replicas([old, restored])
+    shutil.copytree(old.data_directory, tmp_path / "intact")
+    replace_disk(old, abandoned.data_directory)
+    shutil.rmtree(restored.data_directory)
+    restore_backup(tmp_path / "backup", restored.data_directory, 0)
+    assert restored.index.read_state().head.cluster_id == cluster_id
+    await old.serve_routes()
+    await restored.serve_routes()
+    catch_up = asyncio.create_task(restored.history.catch_up())
+    await wait_until_async(lambda: "no cluster_id is on a majority" in (restored.history.problem or ""))
+
+    await old.stop()
+    replace_disk(old, tmp_path / "intact")
+    await old.serve_routes()
+    await catch_up
+    await restored.open_log()
+    assert (await read_documents(restored))["queue"] == b"second"
+    assert restored.log.cluster_id == cluster_id

@@ -13,7 +13,7 @@ from detnewton.storage.backup.salvage import salvage_chain
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, build_document_blobs
 from detnewton.storage.log.entry import EncodedEntry, Entry, resolve_entry
-from detnewton.storage.log.head import Head
+from detnewton.storage.log.head import PROVISIONAL_SUFFIX, Head
 from detnewton.storage.log.index import VersionIndex
 from detnewton.storage.log.offline import (
     find_blob,
@@ -43,7 +43,8 @@ def start_new_cluster(target: VersionIndex, source_head: Head, root: Root, *argu
     """Commit the chain of `target` and the documents of `root` under a `cluster_id` that depends only on the inputs."""
     head = source_head.build_successor(target.state.version, target.state.digest)
     identity = [head.cluster_id, head.sequence_number, head.digest, root.documents, arguments]
-    head = msgspec.structs.replace(head, cluster_id=compute_digest(msgspec.json.encode(identity))[:16])
+    cluster_id = compute_digest(msgspec.json.encode(identity))[:16] + PROVISIONAL_SUFFIX
+    head = msgspec.structs.replace(head, cluster_id=cluster_id)
     head, blobs = build_document_blobs(head, root, {})
     target.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
     target.update_state(head=head)

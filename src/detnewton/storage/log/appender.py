@@ -1,6 +1,7 @@
 """Saving one commit: the blobs on a majority of replicas, then one conditional store transaction."""
 
 import asyncio
+import secrets
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ class Appender:
         self._archive = archive
         self._follower = follower
         self._saved_head = Head()
+        self._nonce = secrets.token_hex(8)
         self._lock = asyncio.Lock()
 
     async def finish_indexing(self) -> None:
@@ -87,7 +89,7 @@ class Appender:
         """
         changes = {name: data for name, data in writes.items() if self._follower.documents.get(name) != data}
         head = replace(head, cluster_version=max(head.cluster_version, self._archive.get_common_cluster_version()))
-        head, blobs = build_document_blobs(head, self._follower.root, changes)
+        head, blobs = build_document_blobs(head.finalize_cluster_id(self._nonce), self._follower.root, changes)
         local, peers = self._archive.local, self._archive.peers
         await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not is_round)
         return head

@@ -19,13 +19,17 @@ HEAD_KEY = "history/head"
 HEAD_FORMAT_VERSION = 2
 INITIAL_CLUSTER_ID = "initial"
 """Of a deployment that release 0.5.0 or later has not restored."""
+PROVISIONAL_SUFFIX = "-"
+"""Ends the `cluster_id` that a restore derives from its backup, which every restore of that backup shares."""
+_NONCE_CLUSTER_VERSION = 2
+"""From this one on, a commit appends a nonce to a provisional `cluster_id`."""
 _FORMAT_1_FIELDS = ("format_version", "version", "digest", "collection_count")
 
 
 class Head(Document, frozen=True, kw_only=True):
     format_version: int = HEAD_FORMAT_VERSION
     cluster_id: str = INITIAL_CLUSTER_ID
-    """Changed by a restore. Heads with different ids have no order."""
+    """Changed by a restore, and extended by the next commit. Heads with foreign ids have no order."""
     cluster_version: int = MIN_CLUSTER_VERSION
     sequence_number: int = 0
     """Incremented by every commit, with or without a version."""
@@ -48,8 +52,24 @@ class Head(Document, frozen=True, kw_only=True):
         """None for an empty disk or store, which can become part of any cluster."""
         return self.cluster_id if self.sequence_number else None
 
+    @property
+    def base_cluster_id(self) -> str:
+        """`cluster_id` without its nonce. Only a restore changes it."""
+        return "".join(self.cluster_id.partition(PROVISIONAL_SUFFIX)[:2])
+
     def is_foreign_to(self, cluster_id: str | None) -> bool:
-        return cluster_id is not None and self.committed_cluster_id not in (None, cluster_id)
+        """A disk with a provisional id holds only the backup, which precedes each history whose id extends that one."""
+        if cluster_id is None or self.committed_cluster_id is None:
+            return False
+        shorter_id, longer_id = sorted((self.cluster_id, cluster_id), key=len)
+        is_extension = shorter_id.endswith(PROVISIONAL_SUFFIX) and longer_id.startswith(shorter_id)
+        return shorter_id != longer_id and not is_extension
+
+    def finalize_cluster_id(self, nonce: str) -> "Head":
+        """Append `nonce` to a provisional `cluster_id`, unless a replica may still compare ids for equality."""
+        if self.cluster_id.endswith(PROVISIONAL_SUFFIX) and self.cluster_version >= _NONCE_CLUSTER_VERSION:
+            return msgspec.structs.replace(self, cluster_id=self.cluster_id + nonce)
+        return self
 
     def is_newer_than(self, other: "Head") -> bool:
         return (self.sequence_number, self.collection_count) > (other.sequence_number, other.collection_count)

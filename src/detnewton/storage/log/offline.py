@@ -34,7 +34,7 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
     for index in indexes:
         index.state = _rebuild_state(index) if rebuilds_state else index.read_state()
     paths = {index.state.head.cluster_id: index.path for index in indexes if index.state.head.committed_cluster_id}
-    if len(paths) > 1:
+    if any(index.state.head.is_foreign_to(cluster_id) for index in indexes for cluster_id in paths):
         holders = " and ".join(f"{path} (cluster_id {cluster_id})" for cluster_id, path in paths.items())
         raise InputError(f"a restore separates the histories of {holders}; name one replica's data directory")
     return indexes

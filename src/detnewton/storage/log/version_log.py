@@ -67,7 +67,7 @@ class VersionLog:
     @property
     def cluster_id(self) -> str:
         """As of the last confirmed head. A restore changes it."""
-        return self._follower.head.cluster_id
+        return self._follower.head.base_cluster_id
 
     @property
     def sequence_number(self) -> int:

@@ -121,9 +121,16 @@ def _choose_cluster_id(archive: Archive, inventories: dict[PeerArchive, BlobInve
     """Return the only `cluster_id` on the disks, or else that of a majority. None means that all disks are empty."""
     heads = {"this replica": archive.index.state.head} | {peer.name: item.head for peer, item in inventories.items()}
     heads = {name: head for name, head in heads.items() if head.committed_cluster_id}
-    disk_counts = Counter(head.cluster_id for head in heads.values())
+    final_heads = {head.cluster_id: head for head in heads.values() if head.cluster_id != head.base_cluster_id}
+    # A provisional id counts for the only id that extends it, and for none if there are several.
+    resolved_heads = []
     for head in heads.values():
-        if len(disk_counts) == 1 or disk_counts[head.cluster_id] >= compute_majority(len(archive.peers) + 1):
+        extensions = [final for final in final_heads.values() if not head.is_foreign_to(final.cluster_id)]
+        if len(extensions) <= 1:
+            resolved_heads += extensions or [head]
+    disk_counts = Counter(head.cluster_id for head in resolved_heads)
+    for head in resolved_heads:
+        if disk_counts[head.cluster_id] >= min(len(heads), compute_majority(len(archive.peers) + 1)):
             try:
                 archive.index.check_same_cluster(head)
             except HistoryUnavailableError as error:
