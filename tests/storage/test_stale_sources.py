@@ -185,3 +185,32 @@ async def test_each_current_replica_counts_once(start_replicas, tmp_path, disks,
         index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=own_name))
     with nullcontext() if is_accepted else pytest.raises(HistoryUnavailableError, match="no replica answers"):
         assert (await asyncio.to_thread(create_backup, tmp_path / "disks", tmp_path / "backup")).omissions == []
+
+
+@pytest.mark.parametrize(("replica_count", "is_leader_emptied"), [(1, False), (3, False), (3, True)])
+async def test_stop_during_a_commit_leaves_a_source_unless_a_disk_is_empty(
+    start_replicas, tmp_path, replica_count, is_leader_emptied
+):
+    async def block_transaction(_send_request):
+        is_uploaded.set()
+        await asyncio.Event().wait()
+
+    leader, *_ = replicas = await start_replicas(replica_count)
+    await publish_versions(leader, 1)
+    for replica in replicas:
+        await replica.wait_until_complete(1)
+    leader.store.on_transaction, is_uploaded = block_transaction, asyncio.Event()
+    commit = asyncio.create_task(leader.append_commit())
+    await is_uploaded.wait()
+    commit.cancel()
+    for replica in replicas:
+        await replica.stop()
+    if is_leader_emptied:
+        shutil.rmtree(leader.data_directory)
+        leader.index.open_for_writing()
+    urls = {replica.name: replica.url for replica in replicas}
+    for replica in replicas:
+        replica.index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=replica.name))
+    with pytest.raises(HistoryUnavailableError, match="may lack version 2") if is_leader_emptied else nullcontext():
+        report = await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")
+        assert (report.version, report.omissions) == (1, [])

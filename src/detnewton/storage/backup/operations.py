@@ -28,7 +28,7 @@ from detnewton.storage.log.offline import open_indexes
 MAX_VERSION_GAP = 100_000
 _STALE_SOURCE_HINT = (
     "start the replicas and back up a ready one, or back up a directory that contains the data directories of all "
-    "replicas after a clean stop. To accept the loss of later changes, pass --allow-stale"
+    "stopped replicas. To accept the loss of later changes, pass --allow-stale"
 )
 
 

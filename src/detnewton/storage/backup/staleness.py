@@ -45,8 +45,11 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
         frozenset(item.urls): item for disk, item in lists.items() if disk.state.head.sequence_number == newest_number
     }
     names = {disk: (lists[disk].own_name if disk in lists else None) or disk.path.parent.name for disk in disks}
+    # A release that writes `own_name` acknowledges no change before the leader's index has it.
+    indexing_names = {item.own_name for disk, item in lists.items() if disk.state.head.sequence_number}
     for replicas in newest_lists.values() or (None,):
-        _check_replica_set(sources, names, replicas)
+        if replicas is None or not replicas.urls.keys() <= indexing_names:
+            _check_replica_set(sources, names, replicas)
 
 
 def _check_replica_set(
