@@ -13,7 +13,7 @@ from detnewton.storage.backup.salvage import salvage_chain
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, build_document_blobs
 from detnewton.storage.log.entry import EncodedEntry, Entry, resolve_entry
-from detnewton.storage.log.head import Head
+from detnewton.storage.log.head import PROVISIONAL_SUFFIX, Head
 from detnewton.storage.log.index import VersionIndex
 from detnewton.storage.log.offline import (
     find_blob,
@@ -43,7 +43,8 @@ def start_new_cluster(target: VersionIndex, source_head: Head, root: Root, *argu
     """Commit the chain of `target` and the documents of `root` under a `cluster_id` that depends only on the inputs."""
     head = source_head.build_successor(target.state.version, target.state.digest)
     identity = [head.cluster_id, head.sequence_number, head.digest, root.documents, arguments]
-    head = msgspec.structs.replace(head, cluster_id=compute_digest(msgspec.json.encode(identity))[:16])
+    cluster_id = compute_digest(msgspec.json.encode(identity))[:16] + PROVISIONAL_SUFFIX
+    head = msgspec.structs.replace(head, cluster_id=cluster_id)
     head, blobs = build_document_blobs(head, root, {})
     target.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
     target.update_state(head=head)
@@ -76,6 +77,8 @@ class HistoryCopy:
     ) -> None:
         self.may_lack_publication = False
         """Whether a lost version, of this copy or an earlier one, may have replaced one of the published models."""
+        self.pruned_model_names: set[str] = set()
+        """The models whose last intact publication has been pruned, because a lost one had replaced it."""
         self._lost_versions: list[int] = []
         self._has_skipped_entry = False
         self._sources = list(sources)
@@ -121,14 +124,24 @@ class HistoryCopy:
             if not self._copy_coefficients(digest, version):
                 lost_digests |= {digest}
                 omissions.append(f"version {version} lacks its coefficient file, and cannot be served")
-        self._target.update_state(lost_digests=frozenset(self._target.blobs.select_absent(lost_digests)))
+        absent_digests = frozenset(self._target.blobs.select_absent(lost_digests))
+        self._target.update_state(lost_digests=absent_digests, deferred_version=0)
         self._target.mark_complete(newest.version)
         if self._damaged_version:
             omissions.append(f"the rounds up to version {self._damaged_version} cannot all be replayed")
         for name, state in newest.models.items():
+            if state.published_version and self._is_pruned(state.published_version):
+                self.pruned_model_names.add(name)
+                omissions.append(
+                    f"model {name!r} has no version in service: version {state.published_version} was pruned"
+                )
             if state.published_checkpoint and not self._target.blobs.has_blob(state.published_checkpoint.digest):
                 omissions.append(f"model {name!r} lacks its gate's baseline: its next retrain may need an override")
         return omissions
+
+    def _is_pruned(self, version: int) -> bool:
+        digest = self._target.read_entry(version).entry.coefficient_digest
+        return digest is not None and digest not in self._target.state.coefficient_versions
 
     def _copy_coefficients(self, digest: str, version: int) -> bool:
         """Return whether the copy has the file."""
