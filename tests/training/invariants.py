@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from detnewton.training.retrain.instructions import Allocate, Broadcast
+from detnewton.training.retrain.instructions import Allocate, Broadcast, ListingsChecked
 from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import TaskRole, WorkerProgress
 
@@ -42,7 +42,9 @@ class InvariantChecker:
         tag, covered_count = supervisor.collector.request.tag, supervisor.collector.is_covered.sum()
         assert tag != self._covered[0] or covered_count >= self._covered[1], "a request's coverage has shrunk"
         self._covered = tag, covered_count
-        if isinstance(instruction, Broadcast):
+        if instruction == ListingsChecked(is_current=False):  # The closed round's files have changed.
+            self._round = None
+        elif isinstance(instruction, Broadcast):
             previous, self._round = (
                 self._round,
                 (tag.round_number, supervisor.layout_id, supervisor.is_included.tobytes()),
@@ -148,6 +150,8 @@ class _HandoverChecker:
         supervisor, workers = self._members.supervisor, self._members.workers
         worker = workers[name := removed[index]]
         if not supervisor.is_included[index] or supervisor.scheduler.readers.count_failures(worker, index):
+            return
+        if not supervisor.scheduler.readers.is_reader(worker, index):  # Its copy was rejected or deleted.
             return
         assert successor not in (None, name), f"split {index} was taken from {name} without a successor"
         if (recall := self._recalls[name].get(index)) and recall.is_released:

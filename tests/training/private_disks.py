@@ -2,6 +2,7 @@
 
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.fingerprints import get_byte_count
+from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.instructions import Reply, SaveRegistrations
@@ -21,6 +22,10 @@ CURRENT = {"s/new-0": "paged:100:a", "s/new-1": "paged:100:b"}
 STALE = {"s/old-0": "paged:100:c", "s/old-1": "paged:100:d"}
 FIRST = {"s/new-0": "paged:100:a"}
 LARGE = {"large/0": "paged:9900:e"}
+REQUEST = RegistrationContext(request_revision=1, is_operator_request=True)
+"""A retrain that has it again continues the same request, as after a failover."""
+LATER_REQUEST = RegistrationContext(request_revision=5, is_operator_request=True)
+LATER_DUE_TIME = RegistrationContext(request_revision=5)
 
 
 class PrivateDiskRetrain:
@@ -29,14 +34,18 @@ class PrivateDiskRetrain:
     The workers `s` and `large` are designated, one whose name starts with `pool` is a pool's, and others are standbys.
     """
 
-    def __init__(self, stored=None, large_files=LARGE, is_large_exact=True, catalog_digest="catalog", **fields):
+    def __init__(
+        self, stored=None, large_files=LARGE, is_large_exact=True, catalog_digest="catalog", context=REQUEST, **fields
+    ):
         shards = [
             ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=not is_large_exact),
             ShardExpectation(age=0, shard="s", size=SplitSize(10, 10.0), **fields),
         ]
         window = Window(catalogs=[Catalog(snapshot="hour", shards=shards, digest=catalog_digest)], feature_names=["x"])
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings())
-        start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1, registrations=stored or {})
+        start = RetrainStart(
+            retrain_id="id", spec=spec, window=window, epoch=1, registrations=stored or {}, registration_context=context
+        )
         self.machine, self.now = RetrainMachine(start, TIMING, Planner(), 2, 0.0), 0.0
         self.members = self.machine.members
         self.stored = dict(stored or {})

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
@@ -18,7 +17,14 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.objective.profile import merge_profiles
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.training.retrain.messages import Acknowledgement, Assignment, Columns, Rejection, WorkerIdentity
+from detnewton.training.retrain.messages import (
+    Acknowledgement,
+    Assignment,
+    Columns,
+    Rejection,
+    RejectionReason,
+    WorkerIdentity,
+)
 from detnewton.training.scheduler.messages import (
     Allocation,
     FileInventory,
@@ -113,7 +119,8 @@ class SimulatedWorker:
             self.session.handle_acknowledgement(message)
         elif isinstance(message, Rejection):
             self.session.handle_rejection(message)
-            self.session.set_inventory(replace(self._inventory, listing_request=self.session.listing_request))
+            if message.reason is RejectionReason.OUTDATED_LISTING:
+                self.list_disk()
         else:
             self.session.handle_request(*message, self._cluster.now)
         self._wake_at(self._cluster.now + 0.001)
@@ -167,34 +174,39 @@ class SimulatedWorker:
         return self.session.assignment.snapshots[self._splits[index].age], self._splits[index].split
 
     def _start_session(self, assignment):
-        cluster, file_inventories = self._cluster, []
         self._touched_byte_count = max(self._touched_byte_count, (1 + SPARE_PAGE_SHARE) * sum(self._cache.values()))
         self._cache = {key: size for key, size in self._cache.items() if key[0] in assignment.snapshots}
         self._parts, self._splits, self._step = {}, {}, WorkerStep(self.spec.name, self.spec.site, 1)
         self.session = Session(self.spec.name, assignment, self, self._memory, self._send_message)
+        self._cached_keys = [key for key, item in self._memory.splits.items() if item in self._cache]
+        self.list_disk()
+
+    def list_disk(self):
+        cluster, file_inventories, assignment = self._cluster, [], self.session.assignment
         for age, digests in enumerate(assignment.change_digests):
             files, is_shared = cluster.list_files(self.spec, age)
             is_marked = cluster.faults.finds_marker(self.spec.name)
             file_inventories.append(
                 FileInventory()
                 if is_shared and digests
-                else FileInventory(files, is_marked, str(hash(encode_value(files))))
+                else FileInventory(files, is_marked, str(hash(encode_value((files, is_marked)))))
             )
             if age == 0:
                 names = cluster.get_rows(self.spec, 0, files[0]).get_feature_names() if files else None
-        self._inventory = Inventory(
+        inventory = Inventory(
             retrain_id=assignment.retrain_id,
             assignment_number=assignment.number,
             worker=self.spec.name,
             file_inventories=file_inventories,
-            cached_keys=[key for key, item in self._memory.splits.items() if item in self._cache],
+            listing_request=self.session.listing_request,
+            cached_keys=self._cached_keys,
             feature_names=names if assignment.needs_feature_names else None,
             row_group_byte_count=cluster.row_group_byte_count,
             thread_count=self.spec.thread_count,
             capacity=round(self._capacity),
             memory_limit=round(min(self.spec.memory_limit, 2**62)),
         )
-        self.session.set_inventory(self._inventory)
+        self.session.set_inventory(inventory)
         self.session.add_fingerprints(
             {
                 assignment.snapshots[age]: self._fingerprint_holding(age, h)

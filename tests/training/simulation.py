@@ -12,6 +12,7 @@ from detnewton.datasets.synthetic.rows import generate_shard
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
@@ -21,6 +22,7 @@ from detnewton.training.retrain.instructions import (
     CloseRound,
     Fingerprint,
     Finish,
+    ListingsChecked,
     Measure,
     Reply,
     SaveRegistrations,
@@ -208,7 +210,7 @@ class Simulation:
         """The commit that holds the published model and its checkpoint."""
         self.version = 0
         self.now = 0.0
-        self._epoch = 0
+        self._epoch = self._request_count = 0
         self._should_verify = should_verify
         self._processes = {}
         self._snapshot_names = {}
@@ -235,7 +237,7 @@ class Simulation:
         shards to their declared `SplitSize`. Without `is_listed`, the leader knows only the shards' names.
         """
         self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
-        self._window = [files, *older]
+        self._window, self._request_count = [files, *older], self._request_count + 1
         self._snapshots = [self._name_snapshot(item) for item in self._window]
         shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
         shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
@@ -348,12 +350,14 @@ class Simulation:
         source = resumed or self.published
         names = Counter(tuple(rows.get_feature_names()) for rows in self._window[0].values()).most_common(1)[0][0]
         baseline = Baseline.decode_blob(self.published.baseline) if self.published else Baseline()
+        registrations, context = self._load_registrations()
         start = RetrainStart(
             retrain_id=self._retrain_id,
             spec=self._spec,
             window=Window(catalogs=self._catalogs, feature_names=list(names) if self._is_listed else None),
             epoch=self._epoch,
-            registrations=dict(self.registrations),
+            registrations=registrations,
+            registration_context=context,
             age_seconds=self.now,
             published_model=self.published and self.published.model,
             review_context=ReviewContext(baseline=baseline),
@@ -366,6 +370,11 @@ class Simulation:
         self._machine = RetrainMachine(start, self.timing, self._planner, len(self._specs), self.now)
         self._checker = InvariantChecker(self._machine)
         self._connections, self._allocations, self._request, self._poll_time = {}, {}, None, self.now
+
+    def _load_registrations(self):
+        return dict(self.registrations), RegistrationContext(
+            request_revision=self._request_count, is_operator_request=True
+        )
 
     def _transmit(self, name, connection, deliver):
         if connection is not None and self._connections.get(name) is connection:
@@ -462,6 +471,8 @@ class Simulation:
             case SaveRegistrations(registrations):
                 self.registrations.update((item.snapshot, item) for item in registrations)
             case CloseRound():
+                self._build_commit()
+            case ListingsChecked(is_current=True):
                 self._save_commit()
             case Finish(outcome):
                 self._result.outcome = outcome
@@ -473,15 +484,19 @@ class Simulation:
         sizes = [files[file.path].measure_split(split) for file in split.files]
         return SplitSize(sum(size.row_count for size in sizes), sum(size.weight_sum for size in sizes))
 
-    def _save_commit(self):
+    def _build_commit(self):
         self._record_progress()
-        self.version += 1
         try:
-            commit = self._machine.build_commit(self.version).encode_record()
+            self._draft = self._machine.build_commit(self.version + 1)
         except InputError as error:
             self._result.outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
             self._machine = None
             return
+        if self._draft.record.outcome is None or not self._machine.check_listings():
+            self._save_commit()
+
+    def _save_commit(self):
+        commit, self.version = self._draft.encode_record(), self.version + 1
         self.blobs.update(commit.blobs)
         if self._should_verify:
             dependencies = {digest: self.blobs[digest] for digest in commit.dependency_digests}

@@ -77,6 +77,9 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     plain files need no marker. A deployment would train on a half-written one. See
     journal/decisions/shard-registrations.md
     """
+    trust_unverified_copies: bool = False
+    """Where the leader cannot list a shard, accept a pool's copy that matches a manifest without hashes. A sole stale
+    copy then passes."""
     trust_listing: bool = False
     """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
     independent_windows: bool = False

@@ -47,6 +47,11 @@ def is_settled(state: ClusterState, retrain: Retrain, attempt: Attempt, files: F
     return attempt.state is not RetrainState.FAILED
 
 
+def needs_worker_listings(attempt: Attempt, files: FileSet) -> bool:
+    """Return whether only new listings of the workers' disks can show that `files` are those of `attempt`."""
+    return files.is_unidentified or bool(attempt.content_digest)
+
+
 def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing) -> None:
     """Fix the files of the current attempt, or of a new one if it already has others."""
     request, attempt = retrain.request, retrain.attempt
@@ -72,7 +77,8 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         draft.restart_attempt(retrain.id)
         if attempt.files.snapshot_key != listing.snapshot_key:
             draft.update_attempt(retrain.id, verdicts={}, failed_check=None)  # They may rest on the replaced files.
-    if retrain.result and is_settled(draft.state, retrain, retrain.result, listing):
+    result = retrain.result
+    if result and not needs_worker_listings(result, listing) and is_settled(draft.state, retrain, result, listing):
         report_outcome(draft, restore_result(draft, retrain))
         return
     if refusal := describe_site_loss(draft.state, request):  # The site was suspended after the admission.
@@ -81,7 +87,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
         return
     reserved_columns = list_reserved_columns(draft, retrain)
     draft.update_attempt(retrain.id, files=listing, reserved_columns=reserved_columns, reason="queued")
-    if (result := retrain.result) and not result.shard_errors:
+    if result and not result.shard_errors:
         is_changed = listing.omit_table_versions() != (result.files and result.files.omit_table_versions())
         draft.update_attempt(retrain.id, is_follow_up=is_changed and listing.has_same_keys(result.files))
     if is_recorded and listing.site_keys and parse_logical_time(request.pattern, request.snapshot.name) is None:
@@ -188,6 +194,8 @@ def _must_keep_coverage(retrain: Retrain, served: Publication) -> bool:
     earlier_keys = earlier_files.window_keys if earlier_files else {}
     has_same_keys = all(earlier_keys.get(name, key) == key for name, key in files.window_keys.items())
     is_correction = files.snapshot_key != served.snapshot_key or not has_same_keys
+    if (result := retrain.result) and result.content_digest and not result.shard_errors:
+        is_correction |= retrain.attempt.content_digest != result.content_digest
     return retrain.attempt.origin is Origin.RETURNED_DATA or not is_correction
 
 

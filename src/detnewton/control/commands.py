@@ -77,6 +77,14 @@ class RecordListing(AttemptCommand, frozen=True):
     listing: Listing
 
 
+class RecordContent(AttemptCommand, frozen=True):
+    """If the retrain's last converged attempt had the same content, its result stands."""
+
+    content_digest: str
+    is_confirmed: bool
+    """The workers have listed all of that content since the request."""
+
+
 class StartAttempt(AttemptCommand, frozen=True):
     pass
 
@@ -205,8 +213,9 @@ class UpdateWorkers(msgspec.Struct, frozen=True):
 
 class RegisterShards(msgspec.Struct, frozen=True):
     registrations: list[SnapshotRegistration]
-    newest_snapshot: SnapshotId
-    """Its stored registration is replaced. That of an older snapshot, whose time is unknown, is only deleted."""
+    snapshots: list[SnapshotId]
+    """The attempt's window, newest first."""
+    pattern: str = ""
 
 
 class ForgetWorkers(ClientCommand, frozen=True):

@@ -1,32 +1,130 @@
-"""The shard registrations that the cluster stores, so that a standby can replace a designated worker later."""
+"""The shard registrations that the cluster stores, so that they outlast their workers, retrains and leaders."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from detnewton.control.commands import RegisterShards
 from detnewton.control.draft import StateDraft
-from detnewton.control.state import ClusterState, SnapshotId, StoredRegistration
-from detnewton.formats.registrations import SnapshotRegistration
+from detnewton.control.order import parse_snapshot
+from detnewton.control.state import (
+    ClusterState,
+    CycleKeys,
+    LogicalTime,
+    Origin,
+    Retrain,
+    SnapshotId,
+    StoredRegistration,
+)
+from detnewton.formats.registrations import RegistrationContext, ShardRegistration, SnapshotRegistration
 
 MAX_SNAPSHOT_COUNT = 64
 MAX_FILE_COUNT = 500_000
 """Of all snapshots together. An expired registration is made again whenever its designated worker is up."""
+MAX_RECURRING_NAME_COUNT = 2100
+MAX_CYCLE_KEY_COUNT = 2_000_000
+"""The limits of `StoredRegistration.cycles`, for all names together."""
 
 
 def register_shards(draft: StateDraft, command: RegisterShards) -> None:
-    number = 1 + max((item.number for item in draft.state.registrations.values()), default=0)
-    stored = draft.state.registrations.copy()
-    for registration in command.registrations:
-        stored.pop(registration.snapshot, None)
-        if registration.snapshot == command.newest_snapshot.name:
-            stored[registration.snapshot] = StoredRegistration(registration, command.newest_snapshot.time, number)
+    """The registrations of a window's newest snapshots expire last."""
+    number = max((item.number for item in draft.state.registrations.values()), default=0)
+    stored, values = draft.state.registrations.copy(), {item.snapshot: item for item in command.registrations}
+    for snapshot in reversed(command.snapshots):
+        old, value, number = stored.get(snapshot.name), values.get(snapshot.name), number + 1
+        if value is None:
+            continue
+        cycles = _get_cycles(old, command.pattern) if old else {}
+        if snapshot.time and _is_recurring(snapshot, command.pattern):
+            cycles = _add_cycle(cycles, snapshot.time, value)
+        if old and (old.time, old.value.catalog_digest) == (snapshot.time, value.catalog_digest):
+            value = _merge_registrations(old.value, value)
+        stored[snapshot.name] = StoredRegistration(value, snapshot.time, number, cycles)
+    draft.update_cluster(registrations=_expire_registrations(stored))
+
+
+def find_registrations(state: ClusterState, snapshots: Iterable[SnapshotId]) -> dict[str, SnapshotRegistration]:
+    """Return `RetrainStart.registrations`. One of another time of a recurring name does not apply."""
+    pairs = ((snapshot, state.registrations.get(snapshot.name)) for snapshot in snapshots)
+    return {snapshot.name: stored.value for snapshot, stored in pairs if stored and stored.time == snapshot.time}
+
+
+def build_context(
+    state: ClusterState, retrain: Retrain, snapshots: list[SnapshotId], trusts_unverified_copies: bool
+) -> RegistrationContext:
+    """`snapshots` are the attempt's window, newest first. `allows_older` accepts any files for the newest one."""
+    other_cycle_keys = {
+        snapshot.name: _list_other_cycle_keys(_get_cycles(stored, retrain.request.pattern), snapshot.time)
+        for snapshot in snapshots[retrain.allows_older :]
+        if snapshot.time and (stored := state.registrations.get(snapshot.name))
+    }
+    return RegistrationContext(
+        request_revision=retrain.request_revision,
+        cancelled_revision=retrain.cancelled_revision,
+        is_operator_request=retrain.attempt.origin is Origin.REQUEST,
+        other_cycle_keys=other_cycle_keys,
+        trusts_unverified_copies=trusts_unverified_copies,
+    )
+
+
+def _is_recurring(snapshot: SnapshotId, pattern: str) -> bool:
+    return parse_snapshot(pattern, snapshot.name).time != snapshot.time
+
+
+def _get_cycles(stored: StoredRegistration, pattern: str) -> dict[str, list[CycleKeys]]:
+    """A registration of release 0.5.0 has neither `cycles` nor `file_keys`, so its listing's digest is its key."""
+    if stored.cycles or not (stored.time and _is_recurring(SnapshotId(stored.value.snapshot, stored.time), pattern)):
+        return stored.cycles
+    return {name: [CycleKeys(stored.time, (item.listing_digest,))] for name, item in stored.value.shards.items()}
+
+
+def _list_other_cycle_keys(cycles: dict[str, list[CycleKeys]], time: LogicalTime) -> dict[str, frozenset[str]]:
+    return {
+        shard: frozenset(
+            key for item in items if item.time.scale == time.scale and item.time != time for key in item.keys
+        )
+        for shard, items in cycles.items()
+    }
+
+
+def _add_cycle(
+    cycles: dict[str, list[CycleKeys]], time: LogicalTime, value: SnapshotRegistration
+) -> dict[str, list[CycleKeys]]:
+    """A file belongs to the time for which it was registered last, which only `allows_older` changes."""
+    cycles = cycles.copy()
+    for shard, registration in (value.shards | value.unconfirmed_shards).items():
+        keys = set(registration.file_keys)
+        others = [item for item in cycles.get(shard, ()) if item.time != time and keys.isdisjoint(item.keys)]
+        cycles[shard] = [*others[-1:], CycleKeys(time, registration.file_keys)]
+    return cycles
+
+
+def _merge_registrations(old: SnapshotRegistration, new: SnapshotRegistration) -> SnapshotRegistration:
+    """Concurrent retrains write the same snapshot. None removes a shard, or the evidence for another's request."""
+    old_shards = old.shards | old.unconfirmed_shards
+
+    def merge_revisions(shards: dict[str, ShardRegistration]) -> dict[str, ShardRegistration]:
+        return {
+            name: replace(item, confirmed_revision=max(item.confirmed_revision, other.confirmed_revision))
+            if (other := old_shards.get(name)) and other.fingerprints == item.fingerprints
+            else item
+            for name, item in shards.items()
+        }
+
+    unconfirmed = {name: item for name, item in old_shards.items() if name not in new.shards}
+    unconfirmed |= merge_revisions(new.unconfirmed_shards)
+    return replace(new, shards=merge_revisions(new.shards), unconfirmed_shards=unconfirmed)
+
+
+def _expire_registrations(stored: dict[str, StoredRegistration]) -> dict[str, StoredRegistration]:
     retained: dict[str, StoredRegistration] = {}
-    total_count = 0
+    snapshot_count = total_file_count = total_key_count = 0
     for name, item in sorted(stored.items(), key=lambda pair: -pair[1].number):
-        file_count = sum(len(shard.fingerprints) for shard in item.value.shards.values())
-        if 0 < file_count <= MAX_FILE_COUNT - total_count and len(retained) < MAX_SNAPSHOT_COUNT:
-            retained[name], total_count = item, total_count + file_count
-    draft.update_cluster(registrations=retained)
-
-
-def find_registrations(state: ClusterState, snapshot: SnapshotId) -> dict[str, SnapshotRegistration]:
-    """Return `RetrainStart.registrations`. One of an earlier time of a recurring name does not apply."""
-    stored = state.registrations.get(snapshot.name)
-    return {snapshot.name: stored.value} if stored and stored.time == snapshot.time else {}
+        shards = item.value.shards | item.value.unconfirmed_shards
+        file_count = sum(len(shard.fingerprints) for shard in shards.values())
+        total_key_count += sum(len(cycle.keys) for cycles in item.cycles.values() for cycle in cycles)
+        if 0 < file_count <= MAX_FILE_COUNT - total_file_count and snapshot_count < MAX_SNAPSHOT_COUNT:
+            retained[name], snapshot_count, total_file_count = item, snapshot_count + 1, total_file_count + file_count
+        elif item.cycles and total_key_count <= MAX_CYCLE_KEY_COUNT and len(retained) < MAX_RECURRING_NAME_COUNT:
+            retained[name] = replace(item, value=replace(item.value, shards={}, unconfirmed_shards={}))
+    return retained

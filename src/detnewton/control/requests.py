@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control import admission
-from detnewton.control.attempts import apply_listing, is_in_service, is_settled
-from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
+from detnewton.control.attempts import apply_listing, is_in_service, is_settled, needs_worker_listings
+from detnewton.control.commands import CancelRetrain, Listing, RecordContent, StartFollowUp, SubmitRetrain
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
@@ -15,6 +15,7 @@ from detnewton.control.outcomes import (
     record_attempt_sampling,
     record_expired_cancellation,
     report_outcome,
+    restore_result,
 )
 from detnewton.control.state import (
     Attempt,
@@ -100,6 +101,8 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
         return False
     if command.revision is not None and command.revision < finished.request_revision:
         attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
+    elif needs_worker_listings(attempt, files):
+        return False
     if is_settled(state, finished, attempt, files):
         return True
     if command.allows_older or not request.publish or attempt.state is not RetrainState.PUBLISHED:
@@ -217,6 +220,18 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | No
         if not draft.state.list_publishing(retrain.request.model):
             draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))
             draft.update_retrain(retrain.id, request_revision=current)
+
+
+def record_content(draft: StateDraft, command: RecordContent) -> None:
+    retrain = draft.update_attempt(command.retrain_id, content_digest=command.content_digest)
+    result, files = retrain.result, retrain.attempt.files
+    if not (command.is_confirmed and result and files and result.content_digest == command.content_digest):
+        return
+    if is_settled(draft.state, retrain, result, files):
+        report_outcome(draft, restore_result(draft, retrain))
+        if retrain.request.publish and result.state is RetrainState.PUBLISHED:  # Like any repetition, it confirms it.
+            draft.update_model(retrain.request.model, service_revision=draft.advance_revision())
+            record_attempt_sampling(draft, retrain.request, result)
 
 
 def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:

@@ -95,6 +95,8 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The attempt reads this version of a table, whatever is committed later."""
     unreadable_version: str | None = None
     """An earlier `table_version`, of which the listing has found that the log or a file was deleted."""
+    is_unidentified: bool = False
+    """The leader lists none of some snapshot's files and lacks their hashes, so `digest` misses a correction."""
 
     def replaces_version(self, other: "FileSet") -> bool:
         return other.table_version is not None and self.unreadable_version == other.table_version
@@ -160,6 +162,8 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     served_evaluation: ServedEvaluation | None = None
     shard_errors: dict[str, str] = {}
     reserved_features: list[str] = []
+    content_digest: str = ""
+    """Of the files' content that only workers have stated. Empty if there is none."""
     lacks_coefficients: bool = False
     """A request has found its model's coefficient file pruned or lost, so it answers no repetition."""
 
@@ -322,11 +326,20 @@ class ExpectedWorker(msgspec.Struct, frozen=True, array_like=True):
     disconnect_revision: int = 0
 
 
+class CycleKeys(msgspec.Struct, frozen=True, array_like=True):
+    """A shard's `ShardRegistration.file_keys` at one logical time of a recurring name."""
+
+    time: LogicalTime
+    keys: tuple[str, ...]
+
+
 class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
     value: SnapshotRegistration
     time: LogicalTime | None
     number: int
     """It increases with each write. The lowest expires first."""
+    cycles: dict[str, list[CycleKeys]] = {}
+    """By shard, for its last two logical times. Empty unless the name recurs. They outlast `value`."""
 
 
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -25,6 +25,7 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
     commands.StartFollowUp: requests.start_follow_up,
     commands.CancelRetrain: requests.cancel_retrain,
     commands.RecordListing: attempts.record_listing,
+    commands.RecordContent: requests.record_content,
     commands.StartAttempt: attempts.start_attempt,
     commands.SuspendAttempt: attempts.suspend_attempt,
     commands.SkipSnapshots: attempts.skip_snapshots,

@@ -2,8 +2,13 @@
 
 import hashlib
 import re
+from collections.abc import Mapping
 
 import msgspec
+
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.fingerprints import SAMPLED_PREFIX
+from detnewton.formats.splits import FileEntry, ShardExpectation
 
 
 class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
@@ -15,15 +20,49 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     """
     fingerprints: dict[str, str]
     """By path, for every file of the shard. Each states the file's byte count and hash."""
+    confirmed_revision: int = 0
+    """The `request_revision` of the latest request after which `worker` has listed the shard."""
+    file_keys: tuple[str, ...] = ()
+    """`compute_file_key` of the files, sorted."""
+    lost_paths: tuple[str, ...] = ()
+    """The paths of `fingerprints` that the listing of `listing_digest` lacks, sorted."""
+    may_have_moved_rows: bool = False
+    """Another shard has registered new files, which may have the rows of `lost_paths`."""
 
 
 class SnapshotRegistration(msgspec.Struct, frozen=True):
-    """Registrations that all held at one moment, so that no row is in two of them."""
-
     snapshot: str
     catalog_digest: str
     """`Catalog.digest`. They do not apply to other shard names, root files or manifests."""
     shards: dict[str, ShardRegistration]
+    """Registrations that all held at one moment, so that no row is in two of them."""
+    unconfirmed_shards: dict[str, ShardRegistration] = {}
+    """The others. They verify no copy, but show which files a later listing has lost."""
+
+
+class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
+    """What an attempt's registrations depend on, other than the stored ones and the listings."""
+
+    request_revision: int = 0
+    cancelled_revision: int = 0
+    """`request_revision` and `cancelled_revision` are the retrain's."""
+    is_operator_request: bool = False
+    """False for a schedule, a probe and a follow-up, none of which removes lost files from a shard."""
+    other_cycle_keys: Mapping[str, Mapping[str, frozenset[str]]] = {}
+    """By snapshot and shard: the `file_keys` that were registered for other logical times of a recurring name."""
+    trusts_unverified_copies: bool = False
+    """`snapshots.trust_unverified_copies`"""
+
+
+def needs_registration(shard: ShardExpectation) -> bool:
+    """Return whether neither the leader's listing nor a hash of every byte identifies the shard's files."""
+    fingerprints = (shard.file_fingerprints or {}).values()
+    return not shard.files and (not fingerprints or any(item.startswith(SAMPLED_PREFIX) for item in fingerprints))
+
+
+def compute_file_key(file: FileEntry) -> str:
+    """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
+    return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
 
 
 def derive_worker_name(shard: str) -> str:

@@ -62,7 +62,7 @@ def change_splits(state: OptimizerState, added: list[int], removed: list[int]) -
         return state
     start = state.points[0] if state.points else None
     if not (start and start.is_start) or start.is_complete or not set(removed) <= set(start.missing_splits):
-        return restart_optimizer(state, "the included splits have changed")
+        return restart_on_other_rows(state, "the included splits have changed")
     points = [
         replace(point, missing_splits=sorted(set(point.missing_splits).difference(removed).union(added)))
         for point in state.points
@@ -100,6 +100,11 @@ def restart_optimizer(
         awaits_all=awaits_all,
         summary_phase=phase,
     )
+
+
+def restart_on_other_rows(state: OptimizerState, reason: str) -> OptimizerState:
+    """The rounds so far have minimized another objective, so they do not count towards `max_rounds`."""
+    return replace(restart_optimizer(state, reason), abandoned_round_count=state.round_count)
 
 
 def discard_carried_state(state: OptimizerState, loss: float | None) -> OptimizerState:

@@ -115,7 +115,7 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The exact objective of a model other than the accepted point: the zero model, or an abandoned warm start."""
     round_count: int = 0
     abandoned_round_count: int = 0
-    """The rounds of a failed warm start, which do not count towards `max_rounds` of the cold start that follows."""
+    """The rounds of a failed warm start, or on other rows. They do not count towards `max_rounds`."""
     pooled_round_count: int = 0
     reference_digest: str | None = None
     frame: Frame | None = None

@@ -31,7 +31,6 @@ class CopyCheck:
         workers: dict[str, Worker],
         timing: TimingSettings,
         submit_time: float,
-        now: float,
     ) -> None:
         """`comparisons` are by age. `known_reports` are by worker and snapshot, and spare sending one again."""
         self.comparisons = comparisons
@@ -47,11 +46,6 @@ class CopyCheck:
         self._has_unlisted_shards = not all(item.catalog.is_listed for item in comparisons)
         self._changed_workers: set[Worker] = set()
         self._pending_times: dict[Worker, float] = {}
-        self._registrant_names: set[str] = set()
-        """Of `SnapshotComparison.list_unlisted_registrants`."""
-        self._listing_deadline = now + timing.straggler_timeout_seconds
-        self._reconnection_deadlines: dict[str, float] = {}
-        """For those of `_registrant_names` that are not connected."""
         self._has_awaited_files = False
         self._may_lack_files = False
         self._root_files: dict[tuple[int, FileEntry], None] = {}
@@ -105,7 +99,6 @@ class CopyCheck:
         changes = [workers for item in self.comparisons if (workers := item.update_verifications()) is not None]
         if changes:
             self._summarize_verifications(now)
-            self._update_registrants(now)
         workers, self._changed_workers = self._changed_workers.union(*changes), set()
         changed_workers = sorted((worker for worker in workers if worker.inventory), key=lambda worker: worker.name)
         for worker in changed_workers:
@@ -142,8 +135,6 @@ class CopyCheck:
         """A plan waits briefly for every verification, and up to the straggler timeout for a file's first verified
         copy.
         """
-        if self._list_reconnecting_names(now):
-            return True
         timing = self._timing
         timeout = timing.straggler_timeout_seconds if self._has_awaited_files else timing.disconnect_grace_seconds
         return any(now < start_time + timeout for start_time in self._pending_times.values())
@@ -169,14 +160,11 @@ class CopyCheck:
     def list_awaited_names(self, now: float) -> set[str]:
         """Return the names of the workers without whose listing no round closes.
 
-        A designated worker may have other files than its stored registration. Those of a pool may have other copies
+        A designated worker may have other files than its registration. Those of a trusted pool may have other copies
         that match a manifest without hashes. They are not awaited past the deadline, because a yield reconnects them.
         """
         registries = (comparison.registry for comparison in self.comparisons)
         names = {item.registrations[shard].worker for item in registries for shard in item.awaited_shards}
-        names |= self._list_reconnecting_names(now)
-        if now < self._listing_deadline:
-            names |= self._registrant_names - self._reconnection_deadlines.keys()
         if self._may_lack_files and now < self._deadline:
             workers = self._list_unlisted_workers(now, self._timing.straggler_timeout_seconds)
             names.update(worker.name for worker in workers if worker.shard is None)
@@ -205,6 +193,17 @@ class CopyCheck:
             map(SnapshotComparison.contradicts_table, self.comparisons, table.tables)
         )
 
+    def compute_content_digest(self) -> str:
+        """Return a digest of the files' content that only workers have stated, or "" if there is none."""
+        contents = [comparison.list_worker_fingerprints() for comparison in self.comparisons]
+        return compute_digest(encode_value(contents))[:32] if any(contents) else ""
+
+    def is_content_confirmed(self) -> bool:
+        """Return whether every registration defines its shard's files, and has lost none."""
+        registries = (comparison.registry for comparison in self.comparisons)
+        items = (registry.get_registration(shard) for registry in registries for shard in registry.registrations)
+        return all(item and not item.lost_paths for item in items)
+
     def _summarize_verifications(self, now: float) -> None:
         self.pending_workers, self._may_lack_files, awaited_files = set(), False, []
         root_files, self.has_new_verifications = self._root_files, True
@@ -212,9 +211,10 @@ class CopyCheck:
         for age, comparison in enumerate(self.comparisons):
             if registration := comparison.registry.take_update():
                 self.new_registrations.append(registration)
+            is_trusting = comparison.registry.context.trusts_unverified_copies
             for verification in comparison.verifications.values():
                 self.pending_workers |= verification.pending_workers
-                self._may_lack_files |= verification.may_lack_files
+                self._may_lack_files |= verification.may_lack_files and is_trusting
                 awaited_files += [(age, file) for file in verification.awaited_files]
                 self._root_files.update(((age, file), None) for file in verification.root_files)
         self._has_new_root_files |= self._root_files != root_files
@@ -222,19 +222,6 @@ class CopyCheck:
         self._pending_times = {worker: self._pending_times.get(worker, now) for worker in self.pending_workers}
         for worker in self._workers.values():
             worker.has_pending_copies = worker in self.pending_workers
-
-    def _update_registrants(self, now: float) -> None:
-        """Only a disconnection before `_listing_deadline` restarts the grace period, which bounds a crash loop."""
-        self._registrant_names = {name for item in self.comparisons for name in item.list_unlisted_registrants()}
-        deadline = min(now, self._listing_deadline) + self._timing.disconnect_grace_seconds
-        self._reconnection_deadlines = {
-            name: self._reconnection_deadlines.get(name, deadline)
-            for name in self._registrant_names
-            if not (name in self._workers and self._workers[name].is_connected)
-        }
-
-    def _list_reconnecting_names(self, now: float) -> set[str]:
-        return {name for name, deadline in self._reconnection_deadlines.items() if now < deadline}
 
     def _iterate_files_without_root_reader(
         self, items: Collection[tuple[int, FileEntry]]

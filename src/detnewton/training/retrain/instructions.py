@@ -50,10 +50,24 @@ class SaveRegistrations(msgspec.Struct, frozen=True):
 
 
 class CloseRound(msgspec.Struct, frozen=True):
-    """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
+    """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit.
+
+    If the commit has an outcome, call `check_listings` before `confirm_commit`.
+    """
 
     has_new_rows: bool
     """It is the first to count one of its splits, whose file may have changed before it was read."""
+    content_digest: str = ""
+    """Of the files' content that only workers have stated. Empty if there is none."""
+    is_content_confirmed: bool = False
+    """All of that content has been listed since the request."""
+
+
+class ListingsChecked(msgspec.Struct, frozen=True):
+    """The result of `check_listings`."""
+
+    is_current: bool
+    """If False, the machine has discarded the closed round and its commit, and continues."""
 
 
 class Finish(msgspec.Struct, frozen=True):
@@ -62,7 +76,9 @@ class Finish(msgspec.Struct, frozen=True):
     outcome: Outcome
 
 
-Instruction = Allocate | Broadcast | Reply | Measure | Fingerprint | SaveRegistrations | CloseRound | Finish
+Instruction = (
+    Allocate | Broadcast | Reply | Measure | Fingerprint | SaveRegistrations | CloseRound | ListingsChecked | Finish
+)
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):

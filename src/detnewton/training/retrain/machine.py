@@ -19,7 +19,7 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
-from detnewton.formats.registrations import SnapshotRegistration
+from detnewton.formats.registrations import RegistrationContext, SnapshotRegistration
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
@@ -39,6 +39,7 @@ from detnewton.training.retrain.instructions import (
     Fingerprint,
     Finish,
     Instruction,
+    ListingsChecked,
     Measure,
     Reply,
     SaveRegistrations,
@@ -86,6 +87,7 @@ class RetrainStart:
     epoch: int
     registrations: Mapping[str, SnapshotRegistration] = field(default_factory=dict)
     """By snapshot: the stored ones."""
+    registration_context: RegistrationContext = field(default_factory=RegistrationContext)
     age_seconds: float = 0.0
     attempt: int = 1
     priority: int = 0
@@ -154,7 +156,9 @@ class RetrainMachine:
             has_local_steps=get_method(settings).uses_local_steps
             and not (get_method(settings).always_pools or settings.ids),
         )
-        registries = (ShardRegistry(c, start.registrations.get(c.snapshot), self._parent is not None) for c in catalogs)
+        registries = (
+            ShardRegistry(c, start.registrations.get(c.snapshot), start.registration_context) for c in catalogs
+        )
         comparisons = list(map(planner.create_comparison, catalogs, registries))
         self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
         encodings = (
@@ -173,6 +177,7 @@ class RetrainMachine:
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
         self._built: tuple[CommitDraft, Parent] | None = None
+        self._is_checking_listings = False
         self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
@@ -185,7 +190,8 @@ class RetrainMachine:
     def poll(self, now: float) -> Instruction | None:
         members = self.members
         if not self._instructions:
-            if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
+            is_active = self._is_checking_listings or not (self._closed or self._is_over)
+            if (now >= self._step_time or members.is_urgent) and is_active:
                 step_seconds = _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._step_time = now + max(step_seconds, len(members.workers) / _REPORTS_PER_SECOND / 2)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
@@ -224,6 +230,20 @@ class RetrainMachine:
         self._built = self._closed.build_commit(self._start.spec, version, published)
         return self._built[0]
 
+    def check_listings(self) -> bool:
+        """Have the designated workers list the closed round's files again. Return whether `ListingsChecked` follows."""
+        closed = self._closed
+        assert closed is not None, "no round is closed"
+        names = {response.contribution.worker for response in closed.inputs.responses}
+        is_started = self.members.confirmer.start_final_check(closed.table, closed.round.is_included, names)
+        self._is_checking_listings = self.members.is_urgent = is_started
+        return is_started
+
+    def record_request(self, request_revision: int) -> None:
+        """The retrain was requested again, which may announce a correction."""
+        for comparison in self._copies.comparisons:
+            comparison.record_request(request_revision)
+
     def confirm_commit(self) -> None:
         """Continue from the last built commit. After a published one, the renewal may follow.
 
@@ -251,6 +271,13 @@ class RetrainMachine:
         if registrations := self._copies.new_registrations:
             self._copies.new_registrations = []
             self._instructions.append(SaveRegistrations(registrations))
+        if self._is_checking_listings:
+            if (is_current := members.confirmer.poll_final_check(members.needs_plan, now)) is not None:
+                self._is_checking_listings = False
+                if not is_current:
+                    self._closed = self._built = None
+                self._instructions.append(ListingsChecked(is_current))
+            return
         if self._final_commit is None and (files := self._copies.take_requested_files(now)):
             self._instructions.append(Fingerprint(files))
         is_planning = members.needs_plan and self._final_commit is None
@@ -531,7 +558,11 @@ class RetrainMachine:
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
         counted = supervisor.layout_id, int(supervisor.is_counted.sum())
-        self._instructions.append(CloseRound(has_new_rows=counted != self._counted))
+        self._instructions.append(
+            CloseRound(
+                counted != self._counted, self._copies.compute_content_digest(), self._copies.is_content_confirmed()
+            )
+        )
         self._counted = None if self._closed.inputs.absent_splits else counted
 
     def _send_allocations(self) -> None:

@@ -40,7 +40,7 @@ class Members:
         now: float,
     ) -> None:
         self.workers: dict[str, Worker] = {}
-        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time, now)
+        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time)
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
         self.pilot: PilotExchanges | None = None
@@ -60,7 +60,7 @@ class Members:
         self._assignment = assignment
         self._planner = planner
         self._timing = timing
-        self._confirmer = RegistrationConfirmer(comparisons, self.workers, timing.minor_timeout_seconds)
+        self.confirmer = RegistrationConfirmer(comparisons, self.workers, timing.minor_timeout_seconds)
         self._replies: list[Acknowledgement | Rejection] = []
 
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
@@ -102,7 +102,7 @@ class Members:
     def update_verifications(self, now: float) -> None:
         """A late verification acts like a late inventory."""
         if self.supervisor:
-            self._replies += self._confirmer.confirm_registrations(now)
+            self._replies += self.confirmer.confirm_registrations(now)
             self._update_awaited_memory_limit(self.supervisor, now)
         for worker in self.copies.update_verifications(now):
             self._update_worker(worker, now)

@@ -23,7 +23,7 @@ from detnewton.model.encoding import Encoding
 from detnewton.objective.corrections import Correction, list_id_digests
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import RoundInputs
-from detnewton.optimizer.start import change_splits, plan_renewal, restart_optimizer
+from detnewton.optimizer.start import change_splits, plan_renewal, restart_on_other_rows
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.statistics.snapshot_sums import AddedOffset
 from detnewton.optimizer.step import StepRecord
@@ -161,7 +161,7 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
     def _change_splits(self, state: OptimizerState, result: Checkpoint) -> OptimizerState:
         old = self.checkpoint
         if result.layout_id != old.layout_id and state.frame is not None:
-            return restart_optimizer(state, "the files have changed")
+            return restart_on_other_rows(state, "the files have changed")
 
         def list_added(before: Checkpoint, after: Checkpoint) -> list[int]:
             readmitted = set(before.excluded_splits).difference(after.excluded_splits)

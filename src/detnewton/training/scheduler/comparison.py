@@ -4,12 +4,14 @@ A copy matches its fingerprint source, or is absent.
 """
 
 from collections import ChainMap, defaultdict
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.fingerprints import get_byte_count
+from detnewton.formats.registrations import needs_registration
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.training.scheduler.messages import FileInventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.training.scheduler.readers import list_shard_names
@@ -47,11 +49,14 @@ class SnapshotComparison:
         """`_copies` and `_designated_workers` are by shard."""
         self._root_files: dict[str, dict[str, FileEntry]] = {}
         self._changed_shards = set(registry.registrations)
+        self._workers: set[Worker] = set()
+        self._worker_shards = set() if catalog.is_listed else {s.shard for s in catalog.shards if needs_registration(s)}
 
     def set_file_inventory(self, worker: Worker, file_inventory: FileInventory, is_repeated: bool) -> None:
         """`is_repeated` means that the snapshot is in `Inventory.repeated_snapshots`."""
         if file_inventory.files is None and worker not in self.file_inventories:  # It changes no shard's copies.
             self.root_readers[worker] = file_inventory
+            self._changed_shards.update(self.registry.undecided_losses)
             return
         self.revisit_worker(worker)
         self._listing_digests[worker] = file_inventory.digest if file_inventory.is_marked and not is_repeated else ""
@@ -75,15 +80,6 @@ class SnapshotComparison:
         """Return `ShardCopy.listing_digest`."""
         return self._listing_digests.get(worker, "")
 
-    def list_unlisted_registrants(self) -> set[str]:
-        """Return the names of the designated workers whose first listing may show that another's copies are stale."""
-        names = set[str]()
-        for shard in filter(self._copies.get, self.registry.list_inherited_shards()):
-            workers = self._designated_workers[shard]
-            if not any(worker in self._listing_digests for worker in workers):
-                names |= {worker.name for worker in workers} or {self.registry.registrations[shard].worker}
-        return names
-
     def set_report(self, worker: Worker, report: SnapshotFingerprints) -> None:
         if (old := self.reports.get(worker)) is None or old.digest != report.digest:
             self.reports[worker] = report
@@ -92,11 +88,16 @@ class SnapshotComparison:
 
     def revisit_worker(self, worker: Worker) -> None:
         """Compare its shards again."""
-        self._changed_shards |= self._list_held_shards(worker)
+        self._workers.add(worker)
+        self._changed_shards |= self._list_held_shards(worker) | self.registry.undecided_losses.keys()
         for name in list_shard_names(worker) if worker.is_designated else ():
             if name in self._shards and not self._shards[name].files:
                 self._designated_workers[name].add(worker)
                 self._changed_shards.add(name)
+
+    def record_request(self, request_revision: int) -> None:
+        self.registry.record_request(request_revision)
+        self._changed_shards.update(self.registry.registrations)
 
     def settle_confirmation(self, shard: str, is_confirmed: bool) -> None:
         self.registry.settle_confirmation(shard, is_confirmed)
@@ -183,6 +184,27 @@ class SnapshotComparison:
                     return True
         return False
 
+    def list_worker_files(self, table: SnapshotTable, indices: Iterable[int]) -> list[FileEntry]:
+        """Return the files of the splits `indices` for which only workers can state the content."""
+        names = self._worker_shards
+        splits = (table.records[index].split for index in (indices if names else ()))
+        return [file for split in splits if split for file in split.files if file.shard in names]
+
+    def is_current(self, file: FileEntry) -> bool:
+        """Return whether the shard still has `file`, which is one of `list_worker_files`."""
+        verification = self.verifications.get(file.shard, _NO_VERIFICATION)
+        known = verification.files.get(file.path)
+        return bool(known and known.fingerprint == file.fingerprint and file.path not in verification.deleted_paths)
+
+    def list_worker_fingerprints(self) -> list[tuple[str, str]]:
+        """Return the sorted paths and fingerprints that only workers have stated, whether or not they are confirmed."""
+        fingerprints: dict[str, str] = {}
+        for name in self._worker_shards:
+            files = self.verifications.get(name, _NO_VERIFICATION).files
+            registration = self.registry.registrations.get(name)
+            fingerprints |= registration.fingerprints if registration else {p: f.fingerprint for p, f in files.items()}
+        return sorted(fingerprints.items())
+
     def has_other_byte_counts(self, table: SnapshotTable) -> bool:
         """Return whether `table` has the byte count of a root file that contradicts a verified copy."""
         return any(
@@ -240,27 +262,32 @@ class SnapshotComparison:
         )
         for worker, files in sorted(holders.items(), key=lambda item: item[0].name):
             reports = self.reports[worker].shards if worker in self.reports else None
-            report = (reports or {}).get(name, _NO_REPORT)
-            copies.append(
-                ShardCopy(worker, files, report, self.get_listing_digest(worker), self.schema_paths.get(worker, []))
-            )
+            report, schema_paths = (reports or {}).get(name, _NO_REPORT), self.schema_paths.get(worker, [])
+            lacks_marker = worker in self.file_inventories and not self.file_inventories[worker].is_marked
+            copies.append(ShardCopy(worker, files, report, self.get_listing_digest(worker), schema_paths, lacks_marker))
         verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies, self.catalog)
         if root_files:
             return verifier.verify_root_shard(ChainMap(self.root_hashes, self._root_failures))
-        return verifier.verify_unlisted_shard(self.registry, self._find_obstacle(name))
+
+        def is_standby_unlisted() -> bool:
+            workers = (worker for worker in self._workers if worker.is_connected and worker.inventory is None)
+            return any(worker.shard is None or name in list_shard_names(worker) for worker in workers)
+
+        return verifier.verify_unlisted_shard(self.registry, self._find_obstacle(name), is_standby_unlisted)
 
     def _find_obstacle(self, name: str) -> str:
-        """Return why nothing is known of the designated worker's disk, unless it is down. No timeout applies."""
+        """Return why no copy of the shard may be used. No timeout applies."""
         workers = sorted(self._designated_workers[name], key=lambda worker: worker.name)
         if len(workers) > 1:
             return (
                 f"shard {name!r}: workers {workers[0].name!r} and {workers[1].name!r} are both designated: replace one "
                 "credential by one with `--role standby`, then cancel the retrain and submit it again"
             )
-        if workers and workers[0].is_connected and workers[0] not in self._listing_digests:
+        is_unlisted = workers and workers[0].is_connected and workers[0] not in self._listing_digests
+        if is_unlisted and needs_registration(self._shards[name]) and not self.registry.get_registration(name):
             return (
-                f"shard {name!r}: its designated worker {workers[0].name!r} has not listed its files yet; "
-                "if its disk hangs, stop it"
+                f"shard {name!r}: its designated worker {workers[0].name!r} has not listed its files yet; if its disk "
+                "hangs, replace it, or run `detnewton manifest --write` so that hashes verify a standby's copies"
             )
         return ""
 

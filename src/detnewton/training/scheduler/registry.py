@@ -1,88 +1,171 @@
 """The registered shards of one snapshot during one attempt. See journal/decisions/shard-registrations.md.
 
+A registration defines a shard's files only if its designated worker has listed them since the retrain's request.
 Shards are listed at different times, so rows that move meanwhile can be in two listings, or in none. After any shard's
-files have changed, a registration therefore counts only once its worker has confirmed it by a later listing.
+files have changed, each registration therefore needs a later listing too.
 """
+
+from collections.abc import Callable, Set
+
+from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.fingerprints import get_byte_count
-from detnewton.formats.registrations import ShardRegistration, SnapshotRegistration
+from detnewton.formats.registrations import (
+    RegistrationContext,
+    ShardRegistration,
+    SnapshotRegistration,
+    compute_file_key,
+)
 from detnewton.formats.splits import FileEntry
+
+StandbyQuery = Callable[[Set[str]], bool | None]
+"""Returns whether a connected standby has one of the paths, or None while a standby's listing is outstanding."""
 
 
 class ShardRegistry:
-    def __init__(self, catalog: Catalog, stored: SnapshotRegistration | None, is_resumed: bool) -> None:
-        """`is_resumed` means that the attempt has already committed a round."""
+    def __init__(self, catalog: Catalog, stored: SnapshotRegistration | None, context: RegistrationContext) -> None:
+        if stored is None or stored.catalog_digest != catalog.digest:
+            stored = SnapshotRegistration(catalog.snapshot, catalog.digest, {})
+        self.context = context
+        self.registrations = stored.shards | stored.unconfirmed_shards
+        """By shard: the latest one, whether or not it defines the shard's files."""
         self.change_count = 0
         self.awaited_shards: set[str] = set()
         """Unconfirmed. They are planned and loaded, but no round closes."""
         self.expired_shards: set[str] = set()
         """Unconfirmed, and no longer awaited. They are missing data."""
-        self._catalog = catalog
-        self._stored = stored.shards if stored and stored.catalog_digest == catalog.digest else {}
-        self.registrations = dict(self._stored)
-        """By shard: the latest one, whether or not it counts."""
-        self._fixed_shards = set(self._stored if is_resumed else ())
-        """Those whose worker has listed the registered files in this attempt."""
-        self._replaced_shards: set[str] = set()
-        """Those whose worker lists other file versions, and has not hashed all of them."""
-        self._is_rewritten = False
-        """Whether a shard has registered other files in this attempt, as during a compaction."""
+        self.undecided_losses: dict[str, str] = {}
+        """By shard: the digest of the first listing for an operator's request, while a `StandbyQuery` returns None."""
         self.has_exact_sizes = catalog.has_exact_sizes
         """If so, the row counts show any move or deletion."""
+        self._catalog = catalog
+        self._stored = stored
+        self._unlisted_shards = set(stored.unconfirmed_shards)
+        """Unconfirmed, and not listed in this attempt since."""
+        self._replaced_shards: set[str] = set()
+        """Those whose worker lists other file versions, and has not hashed all of them."""
 
     def get_registration(self, shard: str) -> ShardRegistration | None:
         """Return the one that defines the shard's files, if any."""
-        return None if shard in self.expired_shards or shard in self._replaced_shards else self.registrations.get(shard)
+        if shard in self.expired_shards or shard in self._replaced_shards or shard in self._unlisted_shards:
+            return None
+        item = self.registrations.get(shard)
+        return item if item and item.confirmed_revision >= self.context.request_revision else None
 
-    def list_inherited_shards(self) -> set[str]:
-        """Return those whose registration is from an earlier attempt, and that no listing has repeated since."""
-        return self.registrations.keys() - self._fixed_shards
+    def find_other_cycle_path(self, shard: str, files: list[FileEntry], listing_digest: str) -> str | None:
+        """Return one of `files` that was registered for another logical time of the snapshot's name."""
+        keys = self.context.other_cycle_keys.get(self._catalog.snapshot, {}).get(shard)
+        if not keys:
+            return None
+        return next((file.path for file in files if listing_digest in keys or compute_file_key(file) in keys), None)
 
-    def record_listing(self, shard: str, files: list[FileEntry], listing: ShardRegistration) -> None:
+    def record_listing(
+        self, shard: str, files: list[FileEntry], listing: ShardRegistration, has_standby_copy: StandbyQuery
+    ) -> None:
         """`files` are on the designated worker's disk, with the marker. `listing` has the fingerprints known so far."""
         old = self.registrations.get(shard)
-        if old is None or old.listing_digest != listing.listing_digest:
-            if old and self._has_only_lost_files(shard, files, listing):
-                return
-            if any(file.path not in listing.fingerprints for file in files):
+        if not (old or files):
+            return
+        expected = old.fingerprints if old else {}
+        is_same_listing = old is not None and old.listing_digest == listing.listing_digest
+        known = listing.fingerprints | expected if is_same_listing else listing.fingerprints
+        fingerprints = {file.path: known.get(file.path, "") for file in files}
+        has_new_content = not all(_may_match(file, fingerprints[file.path], expected) for file in files)
+        lost_paths = set() if has_new_content else expected.keys() - fingerprints.keys()
+        keys = set(old.file_keys if old and is_same_listing else ()) or set(map(compute_file_key, files))
+        if not all(fingerprints.values()):
+            if not (old and lost_paths and keys.issubset(old.file_keys)):
                 self._replaced_shards.add(shard)
-                return
-            self.registrations[shard] = listing
-            # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
-            is_changed = old is None or old.fingerprints != listing.fingerprints or not self._is_confirmed(shard)
-            self._is_rewritten |= is_changed and shard in self._fixed_shards
-            if is_changed and len(self._catalog.shards) > 1 and not self.has_exact_sizes:
-                self.change_count += 1
-                self.expired_shards.discard(shard)
-                self.awaited_shards = self.registrations.keys() - self.expired_shards
+            return
+        if old and lost_paths:
+            lost_paths = self._select_lost_paths(shard, lost_paths, listing, has_standby_copy) if files else lost_paths
+        new = replace(
+            listing,
+            fingerprints=dict(sorted((fingerprints | {path: expected[path] for path in lost_paths}).items())),
+            confirmed_revision=max(self.context.request_revision, old.confirmed_revision if old else 0),
+            file_keys=tuple(sorted(keys.union(old.file_keys if old and lost_paths else ()))),
+            lost_paths=tuple(sorted(lost_paths)),
+            may_have_moved_rows=bool(old and lost_paths and old.may_have_moved_rows),
+        )
+        # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
+        is_changed = expected != new.fingerprints or not (is_same_listing or self._is_confirmed(shard))
+        self.registrations[shard] = new
         self._replaced_shards.discard(shard)
-        self._fixed_shards.add(shard)
+        if shard in self._unlisted_shards:  # A worker repeats its last listing to a new leader.
+            self._unlisted_shards.remove(shard)
+            self.awaited_shards.add(shard)
+            self.change_count += 1
+        if is_changed and len(self._catalog.shards) > 1 and not self.has_exact_sizes:
+            self.expired_shards.discard(shard)
+            self._require_confirmations()
+            for name, item in self.registrations.items():
+                if item.lost_paths:
+                    self.registrations[name] = replace(item, may_have_moved_rows=True)
+
+    def record_request(self, request_revision: int) -> None:
+        """The running retrain was requested again, which may announce a correction."""
+        if self.registrations:
+            self._require_confirmations()
+        for name in self.awaited_shards:  # Each is stored as unconfirmed until its worker answers.
+            revision = max(self.registrations[name].confirmed_revision, request_revision)
+            self.registrations[name] = replace(self.registrations[name], confirmed_revision=revision)
 
     def settle_confirmation(self, shard: str, is_confirmed: bool) -> None:
         self.awaited_shards.discard(shard)
         (self.expired_shards.discard if is_confirmed else self.expired_shards.add)(shard)
 
     def take_update(self) -> SnapshotRegistration | None:
-        """Return what must replace the stored value. Additions are batched until no confirmation is awaited."""
-        excluded = self.awaited_shards | self.expired_shards | self._replaced_shards
-        shards = {name: item for name, item in self.registrations.items() if name not in excluded}
-        if shards == self._stored or (self.awaited_shards and self._stored.keys() <= shards.keys()):
+        """Return what must replace the stored value. It is batched while confirmations are awaited, unless a stored
+        registration has become invalid.
+        """
+        shards, unconfirmed = dict[str, ShardRegistration](), dict[str, ShardRegistration]()
+        for name, item in sorted(self.registrations.items()):
+            (shards if self._is_confirmed(name) and name not in self._replaced_shards else unconfirmed)[name] = item
+        update = replace(self._stored, shards=shards, unconfirmed_shards=unconfirmed)
+        if update == self._stored or (self.awaited_shards and self._stored.shards.keys() <= shards.keys()):
             return None
-        self._stored = dict(sorted(shards.items()))
-        return SnapshotRegistration(self._catalog.snapshot, self._catalog.digest, self._stored)
+        self._stored = update
+        return update
 
     def _is_confirmed(self, shard: str) -> bool:
-        return shard not in self.awaited_shards and shard not in self.expired_shards
+        return not (shard in self.awaited_shards or shard in self.expired_shards or shard in self._unlisted_shards)
 
-    def _has_only_lost_files(self, shard: str, files: list[FileEntry], listing: ShardRegistration) -> bool:
-        """A file that is lost during the attempt stays in its list, unless another file may have received its rows."""
-        expected = self.registrations[shard].fingerprints
-        is_fixed = shard in self._fixed_shards and shard not in self._replaced_shards
-        if self._is_rewritten or not (is_fixed and self._is_confirmed(shard)):
-            return False
-        return (
-            len(files) < len(expected)
-            and listing.fingerprints.items() <= expected.items()
-            and all(file.path in expected and file.byte_count == get_byte_count(expected[file.path]) for file in files)
+    def _require_confirmations(self) -> None:
+        """A worker that has not listed its shard since the request may be down, so it is not awaited."""
+        self.change_count += 1
+        revision = self.context.request_revision
+        self._unlisted_shards.update(
+            name for name, item in self.registrations.items() if item.confirmed_revision < revision
         )
+        self.awaited_shards = self.registrations.keys() - self.expired_shards - self._unlisted_shards
+
+    def _select_lost_paths(
+        self, shard: str, absent_paths: set[str], listing: ShardRegistration, has_standby_copy: StandbyQuery
+    ) -> set[str]:
+        """Return the `absent_paths` that stay registered: those that have neither moved nor been given up."""
+        old, context = self.registrations[shard], self.context
+        moved_fingerprints = {
+            fingerprint
+            for name, item in self.registrations.items()
+            if name != shard
+            for path, fingerprint in item.fingerprints.items()
+            if path not in item.lost_paths
+        }
+        paths = {path for path in absent_paths if old.fingerprints[path] not in moved_fingerprints}
+        is_undecided = self.undecided_losses.pop(shard, None) == listing.listing_digest
+        is_first_listing = old.confirmed_revision < context.request_revision
+        if not (paths and context.is_operator_request and (is_first_listing or is_undecided)):
+            return paths
+        if context.cancelled_revision > old.confirmed_revision and paths.issubset(old.lost_paths):
+            return set()
+        if (has_copy := has_standby_copy(paths)) is None:
+            self.undecided_losses[shard] = listing.listing_digest
+        return set() if has_copy is False else paths
+
+
+def _may_match(file: FileEntry, fingerprint: str, expected: dict[str, str]) -> bool:
+    """`fingerprint` is empty if `file` has not been hashed. `expected` is by path."""
+    if file.path not in expected:
+        return False
+    return fingerprint in ("", expected[file.path]) and file.byte_count == get_byte_count(expected[file.path])

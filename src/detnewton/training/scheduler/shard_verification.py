@@ -4,7 +4,7 @@ See journal/decisions/copies.md.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_same_samples, is_sequential
-from detnewton.formats.registrations import ShardRegistration
+from detnewton.formats.registrations import ShardRegistration, needs_registration
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.training.scheduler.messages import ShardFingerprints
 from detnewton.training.scheduler.registry import ShardRegistry
 from detnewton.training.scheduler.workers import Worker
+
+_MANIFEST_REMEDY = "run `detnewton manifest --write` and put that _manifest.json in the replicas' snapshots.root"
 
 
 class RootHash(NamedTuple):
@@ -38,6 +40,8 @@ class ShardCopy(NamedTuple):
     """Empty unless the listing is current, and has the marker."""
     schema_paths: list[str]
     """Those of its inventory, if this is the newest snapshot."""
+    lacks_marker: bool
+    """The worker has listed its disk, and found no marker."""
 
 
 @dataclass
@@ -66,6 +70,8 @@ class ShardVerification:
     """Only the manifest's row count shows whether `files` are all."""
     ambiguous_paths: set[str] = field(default_factory=set)
     """Those with different copies that all match the manifest."""
+    deleted_paths: set[str] = field(default_factory=set)
+    """The registered files that the designated worker's disk lacks, and of which no copy may be used."""
     lister: str = ""
     """As in `ShardRecord`."""
 
@@ -106,28 +112,16 @@ class ShardVerifier:
                     self._reject_file(copy, file, cause, root_hash.is_stalled)
         return self._compare_fingerprints("the leader's")
 
-    def verify_unlisted_shard(self, registry: ShardRegistry, obstacle: str) -> ShardVerification:
+    def verify_unlisted_shard(
+        self, registry: ShardRegistry, obstacle: str, is_standby_unlisted: Callable[[], bool]
+    ) -> ShardVerification:
         """`obstacle` says why no copy may be used or registered, if that is so."""
         verification, name = self._verification, self._shard.shard
         self._apply_manifest()
         if obstacle:
             self._reject_open_copies(obstacle)
-        has_hashes = bool(self._manifest) and len(verification.expected_fingerprints) == len(self._manifest)
-        designated = next((copy for copy in self._copies if copy.worker.is_designated), None)
-        is_listed = designated and designated.listing_digest and designated.worker not in verification.rejections
-        if designated and designated.files and is_listed and not has_hashes:
-            listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
-            registry.record_listing(name, designated.files, listing)
-        if registration := registry.get_registration(name):
-            verification.expected_fingerprints, verification.lister = registration.fingerprints, registration.worker
-            if designated and is_listed and not registry.has_exact_sizes:
-                self._reject_deleted_files(designated)
-        elif name in registry.expired_shards:
-            self._reject_unconfirmed_shard(registry.registrations[name], designated)
-        elif self._shard.is_upper_bound and not self._manifest:
-            self._reject_unregistered_shard(designated)
-        elif not has_hashes:
-            self._complete_manifest()
+        if needs_registration(self._shard):
+            self._apply_registration(registry, is_standby_unlisted)
         listed_files = {file.path: file for copy in self._copies for file in copy.files}
         for path, fingerprint in (dict.fromkeys(self._manifest, "") | verification.expected_fingerprints).items():
             file = listed_files.get(path) or FileEntry(0, name, path, 0, False)
@@ -137,6 +131,40 @@ class ShardVerifier:
                 file, byte_count=byte_count, version="", change_time_ns=0, fingerprint=fingerprint
             )
         return self._compare_fingerprints("the registered one")
+
+    def _apply_registration(self, registry: ShardRegistry, is_standby_unlisted: Callable[[], bool]) -> None:
+        """Register the designated worker's listing, and reject the copies that have no fingerprint source."""
+        verification, name = self._verification, self._shard.shard
+        designated = next((copy for copy in self._copies if copy.worker.is_designated), None)
+        is_listed = bool(designated and designated.listing_digest and designated.worker not in verification.rejections)
+        old_path = designated and registry.find_other_cycle_path(name, designated.files, designated.listing_digest)
+
+        def has_standby_copy(paths: Set[str]) -> bool | None:
+            if any(file.path in paths for copy in self._copies if copy.worker.is_connected for file in copy.files):
+                return True
+            return None if is_standby_unlisted() else False
+
+        if designated and is_listed and not old_path:
+            listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
+            registry.record_listing(name, designated.files, listing, has_standby_copy)
+        if registration := registry.get_registration(name):
+            verification.expected_fingerprints, verification.lister = registration.fingerprints, registration.worker
+            if not registry.has_exact_sizes:
+                self._reject_deleted_files(registration, designated, is_listed and not old_path)
+        elif designated and old_path:
+            self._reject_open_copies(
+                f"shard {name!r}: worker {designated.worker.name!r} still has the file {old_path} of another due time "
+                "or logical_time; to train on it anyway, set allow_older (--allow-older)"
+            )
+        elif name in registry.expired_shards:
+            self._reject_unconfirmed_shard(registry.registrations[name], designated)
+        elif self._shard.is_upper_bound and not self._manifest:
+            self._reject_unregistered_shard(designated, registry.registrations.get(name))
+        elif registry.context.trusts_unverified_copies:
+            self._complete_manifest(lambda copy: not copy.worker.is_standby, self._describe_unregistered_shard())
+        else:  # The designated worker's files can be loaded while it hashes the rest.
+            cause = self._describe_unverified_copies(designated, registry.registrations.get(name))
+            self._complete_manifest(lambda copy: copy is designated and is_listed, cause)
 
     def _apply_manifest(self) -> None:
         """Reject the copies that contradict anything that the manifest states."""
@@ -159,19 +187,19 @@ class ShardVerifier:
                 if is_other_shard or _contradicts_fingerprint(copy, file, self._manifest.get(file.path, "")):
                     self._reject_changed_file(copy, file, "the manifest's fingerprint")
 
-    def _complete_manifest(self) -> None:
-        """Take the hashes that the manifest lacks from the copies that match it, other than those of standbys."""
+    def _complete_manifest(self, is_source: Callable[[ShardCopy], bool], sourceless_cause: str) -> None:
+        """Take the hashes that the manifest lacks from the copies that match it, and that `is_source` accepts."""
         verification = self._verification
         verification.may_lack_files = True
         for path, holders in self._group_open_copies().items():
-            sources = [(copy, file) for copy, file in holders if not copy.worker.is_standby]
+            sources = [(copy, file) for copy, file in holders if is_source(copy)]
             marked_sources = [(copy, file) for copy, file in sources if copy.listing_digest]
             # A shorter copy on a disk without the marker is still being written.
             byte_count = min((file.byte_count for _, file in marked_sources), default=0)
             reports = [(copy.worker, copy.report) for copy, file in sources if file.byte_count >= byte_count]
             names = {report.files[path]: worker.name for worker, report in reversed(reports) if path in report.files}
             is_awaited = any(w.is_connected and not (path in r.files or path in r.errors) for w, r in reports)
-            cause = "" if sources else self._describe_unregistered_shard()
+            cause = "" if sources else sourceless_cause
             if sources:
                 verification.expected_fingerprints[path] = "" if is_awaited or len(names) != 1 else next(iter(names))
             if len(names) > 1:
@@ -181,13 +209,20 @@ class ShardVerifier:
             for copy, file in holders if cause else ():
                 self._reject_file(copy, file, cause)
 
-    def _reject_deleted_files(self, designated: ShardCopy) -> None:
+    def _reject_deleted_files(
+        self, registration: ShardRegistration, designated: ShardCopy | None, is_listed: bool
+    ) -> None:
         """A marker declares a disk complete, so a standby's copy does not bring back what that disk lacks."""
-        paths = self._verification.expected_fingerprints.keys() - {file.path for file in designated.files}
+        paths, is_releasable = self._verification.deleted_paths, not registration.may_have_moved_rows
+        if not (designated and designated.lacks_marker and is_releasable):
+            paths.update(registration.lost_paths)
+        if designated and is_listed:
+            paths.update(registration.fingerprints.keys() - {file.path for file in designated.files})
         for copy, file in ((item, entry) for item in self._copies for entry in item.files if entry.path in paths):
             cause = (
-                f"file {file.path} was deleted from the disk of worker {designated.worker.name!r}, which has the "
-                "marker; to use a standby's copy, delete that marker"
+                f"file {file.path} was deleted from the disk of worker {registration.worker!r}, which has the marker: "
+                f"restore it{', or to use a standby copy, delete that marker' * is_releasable}; "
+                "to train without it, cancel the retrain and submit it again"
             )
             self._reject_file(copy, file, cause)
 
@@ -199,17 +234,31 @@ class ShardVerifier:
         if designated and designated.worker.is_connected and designated.files and designated.listing_digest:
             self._verification.pending_workers.add(designated.worker)
 
-    def _reject_unregistered_shard(self, designated: ShardCopy | None) -> None:
+    def _reject_unregistered_shard(self, designated: ShardCopy | None, earlier: ShardRegistration | None) -> None:
         """The designated worker's copies stay pending while it hashes them."""
-        if designated is None or not (designated.worker.is_connected and designated.files):
-            self._reject_open_copies(self._describe_unregistered_shard())
-        elif not designated.listing_digest:
-            subject = f"shard {self._shard.shard!r}: worker {designated.worker.name!r}"
-            self._reject_open_copies(f"{subject} found no _SUCCESS marker, so it may lack files")
+        if not (designated and designated.worker.is_connected and designated.files and designated.listing_digest):
+            self._reject_open_copies(self._describe_unverified_copies(designated, earlier))
         elif errors := designated.report.errors:
             self._reject_open_copies(errors[min(errors)])
             if len(designated.report.stalled_paths) == len(errors):
                 self._verification.pending_workers.add(designated.worker)
+
+    def _describe_unverified_copies(self, designated: ShardCopy | None, earlier: ShardRegistration | None) -> str:
+        """`earlier` is a registration that does not define the shard's files."""
+        subject = f"shard {self._shard.shard!r}"
+        if designated and designated.worker.is_connected and designated.files and not designated.listing_digest:
+            return f"{subject}: worker {designated.worker.name!r} found no _SUCCESS marker, so it may lack files"
+        if earlier:
+            return (
+                f"{subject}: its designated worker {earlier.worker!r} has not listed its files since the request, so "
+                f"the copies may precede a correction: start that worker with the files, or {_MANIFEST_REMEDY}"
+            )
+        if not self._shard.is_upper_bound and all(copy.worker.shard is None for copy in self._copies):
+            return (
+                f"{subject}: the manifest has no hash of every byte, so a pool's copy may be stale: {_MANIFEST_REMEDY} "
+                "(snapshots.trust_unverified_copies accepts such a copy)"
+            )
+        return self._describe_unregistered_shard()
 
     def _describe_unregistered_shard(self) -> str:
         return (

@@ -11,13 +11,26 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.deployment import DeploymentConfig, reserve_columns
+from detnewton.control.order import parse_snapshot
 from detnewton.control.snapshots import find_verdict
-from detnewton.control.state import Attempt, ClusterState, FileSet, ModelRecord, Retrain, TrainingRequest
+from detnewton.control.state import (
+    Attempt,
+    ClusterState,
+    FileSet,
+    LogicalTime,
+    ModelRecord,
+    Retrain,
+    SnapshotId,
+    TrainingRequest,
+)
 from detnewton.datasets.listing import DataLocation
+from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.pattern_derivation import derive_pattern
+from detnewton.formats.registrations import needs_registration
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.snapshot_pattern import find_period_start, is_wrapping
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing_durations import ListingDurations
 from detnewton.nodes.coordinator.inputs.snapshots import (
@@ -89,7 +102,24 @@ def identify_files(listing: WindowListing, verdicts: Mapping[str, ValidationResu
         suspended_sites=listing.spec.suspended_sites,
         site_keys={site: digest[:16] for site, digest in site_digests.items()} if any(site_digests) else {},
         table_version=listing.spec.table_version,
+        is_unidentified=any(map(_is_unidentified, catalogs.values())),
     )
+
+
+def _is_unidentified(catalog: Catalog) -> bool:
+    return not any(shard.files for shard in catalog.shards) and any(map(needs_registration, catalog.shards))
+
+
+def identify_snapshots(request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:
+    """Return the snapshots of `listing`, newest first, each with the time that its own retrain would give it."""
+    pattern = request.pattern or derive_pattern(request.snapshot.name) or ""
+    snapshots = [request.snapshot]
+    for name in (item.catalog.snapshot for item in listing.snapshots[1:]):
+        if is_wrapping(pattern):
+            snapshots.append(SnapshotId(name, LogicalTime("", find_period_start(pattern, listing.logical_times[name]))))
+        else:
+            snapshots.append(parse_snapshot(pattern, name))
+    return snapshots
 
 
 class WindowLister:

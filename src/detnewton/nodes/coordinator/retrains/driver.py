@@ -28,6 +28,7 @@ from detnewton.training.retrain.instructions import (
     Fingerprint,
     Finish,
     Instruction,
+    ListingsChecked,
     Measure,
     Reply,
     SaveRegistrations,
@@ -89,6 +90,7 @@ class MachineDriver:
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
         self._registrations: dict[str, SnapshotRegistration] = {}
+        self._listing_checks: asyncio.Queue[bool] = asyncio.Queue()
         self._progress_time = self._commit_deadline = 0.0
 
     @property
@@ -140,6 +142,10 @@ class MachineDriver:
         async with self._machine_lock:
             await asyncio.wrap_future(_EXECUTOR.submit(lambda: None))  # A call outlasts the cancellation of its caller.
             return await run_in_daemon_thread(self.machine.build_commit, 1)
+
+    async def check_listings(self) -> bool:
+        """Return whether the workers' disks still have the closed round's files. If not, the round is discarded."""
+        return not await self.call_machine(RetrainMachine.check_listings) or await self._listing_checks.get()
 
     async def refresh_progress(self) -> None:
         """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
@@ -194,6 +200,8 @@ class MachineDriver:
                         self._unhashed_files += files
                     case SaveRegistrations(registrations):
                         self._registrations.update((item.snapshot, item) for item in registrations)
+                    case ListingsChecked(is_current):
+                        self._listing_checks.put_nowait(is_current)
                     case _:
                         self._decision = instruction
                         self.has_decision.set()

@@ -2,10 +2,13 @@
 
 import time
 
+from msgspec.structs import replace
+
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
-from detnewton.control.registrations import find_registrations
+from detnewton.control.registrations import build_context, find_registrations
 from detnewton.control.state import Retrain
-from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec
+from detnewton.errors import DetnewtonError
+from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_snapshots
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
@@ -16,7 +19,10 @@ from detnewton.training.retrain.probe import RETURNED, ReturnProbe
 
 
 async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retrain) -> bool:
-    """Return True once more of the data is readable, or the files have changed. It writes nothing."""
+    """Return True once more of the data is readable, or the files have changed. It writes nothing.
+
+    Raise `DetnewtonError` if the probe fails.
+    """
     files = FileWatcher(term, partial)
     await term.log.get_next_version()
     published = term.log.get_channel(Channel.PUBLISHED, partial.request.model)
@@ -26,18 +32,24 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
     async def wait_for_evidence() -> bool:
         while files.changed_files is None:
             if await wait_for_event(driver.has_decision, POLL_SECONDS):
-                return driver.take_decision() == Finish(RETURNED)
+                decision = driver.take_decision()
+                if isinstance(decision, Finish) and decision.outcome != RETURNED:
+                    raise DetnewtonError(decision.outcome.reason)
+                return True
         return True
 
+    snapshots = identify_snapshots(partial.request, files.listing)
+    context = build_context(term.state, partial, snapshots, term.config.snapshots.trust_unverified_copies)
     start = RetrainStart(
         retrain_id=partial.id,
         spec=build_attempt_spec(partial, files.listing),
         window=window,
         epoch=term.epoch,
-        registrations=find_registrations(term.state, partial.request.snapshot),
+        registrations=find_registrations(term.state, snapshots),
+        registration_context=replace(context, is_operator_request=False),
         age_seconds=time.time() - partial.attempt.submitted_at,
         attempt=0,
-        published_model=published.decode_model(),
+        published_model=await term.log.coefficients.load_ids(published.decode_model()),
     )
     probe = driver.run(ReturnProbe, start, files)
     return bool(await run_until_first_exit(wait_for_evidence(), probe, files.run(lambda: True)))

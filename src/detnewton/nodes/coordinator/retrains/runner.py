@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -18,16 +19,16 @@ from detnewton.concurrency.tasks import (
     wait_for_event,
     wait_for_first,
 )
-from detnewton.control.commands import FailAttempt, RegisterShards, SkipSnapshots
+from detnewton.control.commands import FailAttempt, RecordContent, RegisterShards, SkipSnapshots
 from detnewton.control.labels import report_omitted_columns
 from detnewton.control.planning import MAX_RUNNING_COUNT, Activity, Observations, plan_commands
-from detnewton.control.registrations import find_registrations
+from detnewton.control.registrations import build_context, find_registrations
 from detnewton.control.snapshots import find_failures, find_rate_conflicts
-from detnewton.control.state import Origin, Retrain
+from detnewton.control.state import Origin, Retrain, SnapshotId
 from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
-from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files
+from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
@@ -69,6 +70,9 @@ class RetrainRunner:
         self._delay_time = self._first_round_time = math.inf
         self._activity_time = -math.inf
         self._is_confirming = False
+        self._snapshots: list[SnapshotId] = []
+        self._content: RecordContent | None = None
+        """The last one that was executed."""
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
@@ -128,7 +132,15 @@ class RetrainRunner:
 
     async def _save_registrations(self) -> None:
         if registrations := self._driver.take_registrations():
-            await self._term.execute_command(RegisterShards(registrations, self.retrain.request.snapshot))
+            await self._term.execute_command(
+                RegisterShards(registrations, self._snapshots, self.retrain.request.pattern)
+            )
+
+    async def _save_content(self, decision: CloseRound) -> None:
+        command = RecordContent(*self._key, decision.content_digest, decision.is_content_confirmed)
+        if decision.content_digest and command != self._content and not self.is_renewing:
+            self._content = command
+            await self._term.execute_command(command)
 
     def _observe_change(self) -> Observations | None:
         """Return the observations that end this run: other files, or a delay that makes it yield."""
@@ -196,12 +208,15 @@ class RetrainRunner:
             if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
                 initial_model = None if request.settings.warm_start else resume.published_model
             context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
+            self._snapshots = identify_snapshots(request, files.listing)
+            is_trusting = term.config.snapshots.trust_unverified_copies
             start = RetrainStart(
                 retrain_id=retrain.id,
                 spec=build_attempt_spec(retrain, files.listing),
                 window=window,
                 epoch=term.epoch,
-                registrations=find_registrations(term.state, request.snapshot),
+                registrations=find_registrations(term.state, self._snapshots),
+                registration_context=build_context(term.state, retrain, self._snapshots, is_trusting),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
                 review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),
@@ -243,6 +258,10 @@ class RetrainRunner:
 
     async def _wait_for_interruption(self) -> None:
         while self._is_current() and self._error is None and self._observe_change() is None:
+            await asyncio.sleep(self._driver.timer_seconds)
+
+    async def _wait_for_end(self) -> None:
+        while self._is_current() and self._error is None:
             await asyncio.sleep(self._driver.timer_seconds)
 
     async def _confirm_files(self, files: FileWatcher, missing_names: list[str]) -> bool:
@@ -289,7 +308,11 @@ class RetrainRunner:
         await self._term.execute_command(command)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
-        """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
+        """Return True once the closed round is saved or discarded, and False if that is interrupted.
+
+        A round with an outcome waits for the checks of the root's files and of the workers' disks.
+        """
+        await self._save_content(decision)
         start_time = time.monotonic()
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
         is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
@@ -301,6 +324,8 @@ class RetrainRunner:
                 if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
                     self._term.requested_ids.remove(self.retrain.id)
                     is_confirmed, needs_check = self.is_renewing, True
+                    revision = self._term.state.retrains[self.retrain.id].request_revision
+                    await self._driver.call_machine(partial(RetrainMachine.record_request, request_revision=revision))
                 if is_saved := is_confirmed or draft.record.outcome is None:
                     await self._save_commit(draft.set_version(version), seconds)
             if needs_check:
@@ -310,6 +335,9 @@ class RetrainRunner:
                 return True
             if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
                 return False
+            if not (is_current := await wait_for_first(self._driver.check_listings(), self._wait_for_end())):
+                return is_current is not None
+            await self._save_registrations()
 
     async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
         """The next request goes out first, so that the workers compute while the version is saved.
