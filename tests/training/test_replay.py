@@ -169,7 +169,7 @@ def test_a_hessian_sum_is_counted_whole_and_for_one_site(history):
     admission = Admission(history[1][-1])
     first, second, *_, foreign = admission.contributions
     hessian = np.ones(count_hessian_values(admission.collector.request.dimension), np.float32)
-    assert admission.submit(first) == [RejectionReason.MALFORMED]
+    assert admission.submit(first) == [RejectionReason.NOT_LEADER]
     assert admission.submit(first, foreign, hessian=2 * hessian) == [RejectionReason.OVERLAPPING_SUM] * 2
     assert admission.submit(first, hessian=hessian) == []
     reasons = admission.submit(second, first, hessian=2 * hessian)

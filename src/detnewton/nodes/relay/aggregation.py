@@ -112,6 +112,8 @@ class RoundAggregator:
         self.tag = request.tag
         self.is_sending_id_sums = False
         """While it is set, further answers accumulate for one sum, instead of queuing on the link as several."""
+        self.unanswered_parts: set[tuple[str, int | None]] = set()
+        """By worker and part number: those to which the leader has not replied."""
         self._task = decode_value(request.task, RoundTask) if request.task else None
         self._id_task = decode_value(request.id_task, IdTask) if request.id_task else None
         transfer_seconds = request.transfer_seconds
@@ -147,6 +149,7 @@ class RoundAggregator:
         else:
             self._single_answers.append(answer)
         self._answered_workers.add(worker)
+        self.unanswered_parts.add((worker, contribution.part_number))
         self.set_awaited(worker, answer.site, False)
         return None
 
@@ -155,6 +158,8 @@ class RoundAggregator:
         answer = self._summed_answers.get((rejection.worker, rejection.part_number))
         if answer is not None and rejection.reason is RejectionReason.OVERLAPPING_SUM:
             self._sums[answer.site].resubmit_answer(answer, now)
+        else:
+            self.unanswered_parts.discard((rejection.worker, rejection.part_number))
 
     def get_flush_time(self) -> float:
         """Return when `take_due_groups` has a result, or infinity if nothing is pending."""

@@ -41,6 +41,7 @@ async def serve_relay(config: RelayConfig, security: SecurityConfig, replica_url
             )
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(relay.run())
+                tasks.create_task(relay.repeat_notices())
                 tasks.create_task(monitor_leader_link(relay, session))
                 tasks.create_task(Dialer(session, relay.uplink, None).connect_replicas(replica_urls))
         finally:

@@ -41,6 +41,7 @@ _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_interval
 _PROGRESS_DELAY_SECONDS = 0.05
 """Reports are held this long, so that many share a frame."""
 _WRITE_POLL_SECONDS = 0.02
+_REPEAT_INTERVAL_SECONDS = 0.5
 _URGENT_DELAY_SECONDS = 0.005
 """For an inventory or a failure, on which the leader's next allocation depends."""
 
@@ -50,6 +51,8 @@ class _RelayedWorker:
     site: str
     allocations: dict[str, tuple[int, bool]] = field(default_factory=dict)
     """By slot: the number of the last one, and whether it has primary splits."""
+    early_submissions: dict[tuple[str, int], Submission] = field(default_factory=dict)
+    """By retrain id and part number: those with sums whose request has not arrived. Each retrain's have one tag."""
 
 
 class Relay:
@@ -72,6 +75,8 @@ class Relay:
         self._reports: list[WorkerMessage] = []
         self._report_deadline = math.inf
         self._aggregators: dict[str, RoundAggregator] = {}
+        """By slot."""
+        self._retrain_ids: dict[str, str] = {}
         """By slot."""
         self._flush_timer: asyncio.TimerHandle | None = None
         self._flush_time = math.inf
@@ -124,6 +129,17 @@ class Relay:
                 aggregator.is_sending_id_sums = False
                 self._schedule_flush()
 
+    async def repeat_notices(self) -> None:
+        """Repeat the unanswered probes, and `UploadPending`. Runs until it is cancelled."""
+        while True:
+            await asyncio.sleep(_REPEAT_INTERVAL_SECONDS)
+            self.hub.repeat_probes()
+            if (link := self.uplink.active_link) and link.has_active_transfer:
+                workers = {name for name, state in self._workers.items() if state.early_submissions}
+                workers.update(name for item in self._aggregators.values() for name, _ in item.unanswered_parts)
+                for worker in workers:
+                    self.hub.announce_pending_upload(worker)
+
     async def _wait_until_written(self, link: Link) -> None:
         """Also return when the relay follows another link, because this one may have stalled."""
         while link is self.uplink.active_link and link.channel.is_writing:
@@ -148,7 +164,9 @@ class Relay:
         for state in self._workers.values():
             state.allocations.pop(slot, None)
         self._aggregators.pop(slot, None)
+        self._retrain_ids[slot] = assignment.retrain_id if assignment else ""
         self.hub.set_assignment(assignment, slot)
+        self._replay_early_submissions()
 
     def handle_allocation(self, allocation: Allocation) -> None:
         state = self._workers.get(allocation.worker)
@@ -164,6 +182,7 @@ class Relay:
             self._aggregators[slot] = RoundAggregator(request, time.monotonic())
             self._update_awaited(slot, self._workers)
         self.hub.set_request(request, reference_blob, slot)
+        self._replay_early_submissions()
 
     def handle_preload(self, preload: Preload) -> None:
         self.hub.set_preload(preload)
@@ -176,6 +195,8 @@ class Relay:
             self.hub.send_rejection(rejection)
 
     def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        if aggregator := self._find_aggregator(acknowledgement.tag):
+            aggregator.unanswered_parts.discard((acknowledgement.worker, acknowledgement.part_number))
         self.hub.send_acknowledgement(acknowledgement)
 
     # Events from the workers.
@@ -184,7 +205,8 @@ class Relay:
         self._send_to_replicas(encode_value(self.hub.get_join_message(worker)))
 
     def report_liveness(self, message: WorkerLiveness) -> None:
-        self._send_to_replicas(encode_value(message))
+        for link in self.uplink.links:
+            link.channel.send(encode_value(message), (WorkerLiveness, message.worker))
 
     def send_path_message(self, message: PathMessage) -> bool:
         if link := self.uplink.active_link:
@@ -218,10 +240,13 @@ class Relay:
         [contribution] = submission.contributions
         worker = contribution.worker
         if (aggregator := self._find_aggregator(submission.tag)) is None:
-            if self.uplink.active_link is not None:  # The leader names the reason and counts it.
-                self._send_reports()
+            if (link := self.uplink.active_link) and (not submission.is_atomic or self._is_late(submission.tag)):
+                self._send_reports()  # The leader names the reason and counts it.
                 data = encode_value(msgspec.structs.replace(submission, hessian=None, id_sums=None))
-                self.uplink.active_link.channel.send(data, (Submission, worker, submission.tag.retrain_id))
+                link.channel.send(data, (Submission, worker, submission.tag.retrain_id))
+                return []
+            if link and worker in self._workers and submission.tag.retrain_id in self._retrain_ids.values():
+                self._store_early_submission(self._workers[worker], submission)
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
@@ -233,6 +258,24 @@ class Relay:
             return []
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
         return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
+
+    def _is_late(self, tag: RoundTag) -> bool:
+        """Return whether a request of a later round or epoch has arrived."""
+        tags = (item.tag for item in self._aggregators.values() if item.tag.retrain_id == tag.retrain_id)
+        return any((other.epoch, other.round_number) > (tag.epoch, tag.round_number) for other in tags)
+
+    def _store_early_submission(self, state: _RelayedWorker, submission: Submission) -> None:
+        """Its worker has received the request over a faster path."""
+        tag, items = submission.tag, state.early_submissions.items()
+        state.early_submissions = {key: item for key, item in items if key[0] != tag.retrain_id or item.tag == tag}
+        state.early_submissions[tag.retrain_id, submission.contributions[0].part_number] = submission
+
+    def _replay_early_submissions(self) -> None:
+        for state in self._workers.values():
+            submissions, state.early_submissions = state.early_submissions, {}
+            for submission in submissions.values():
+                for rejection in self._handle_submission(submission):
+                    self.hub.send_rejection(rejection)
 
     def _find_aggregator(self, tag: RoundTag | None) -> RoundAggregator | None:
         return next((aggregator for aggregator in self._aggregators.values() if aggregator.tag == tag), None)

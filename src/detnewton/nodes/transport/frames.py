@@ -122,6 +122,10 @@ class UpstreamStalled(msgspec.Struct, frozen=True, tag=True):
     """From a relay to its workers: all of its connections to the leader have stalled."""
 
 
+class UploadPending(msgspec.Struct, frozen=True, tag=True):
+    """From a relay, repeatedly: it has a part of the worker, which waits for a transfer that advances."""
+
+
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
     """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
 
@@ -145,7 +149,10 @@ class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
 
 
 class WorkerLiveness(msgspec.Struct, frozen=True, tag=True):
-    """A relay reports that a worker has missed its heartbeat, or has sent a frame after a silence. For the status."""
+    """A relay reports that a worker has missed its heartbeat, or has sent bytes after a silence.
+
+    It is repeated while a transfer to or from the worker advances, which holds up the worker's reports.
+    """
 
     worker: str
     is_silent: bool
@@ -186,6 +193,7 @@ DownstreamMessage = (
     | WorkerReplaced
     | EpochStarted
     | UpstreamStalled
+    | UploadPending
     | ReplicaUrls
     | PathMessage
 )

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -30,6 +30,7 @@ from detnewton.nodes.transport.frames import (
     RequestCleared,
     Subscribe,
     Unsubscribe,
+    UploadPending,
     UpstreamMessage,
     UpstreamStalled,
     VectorBlob,
@@ -41,6 +42,7 @@ from detnewton.nodes.transport.frames import (
     compute_upstream_limit,
     needs_reference,
 )
+from detnewton.nodes.transport.receive_budget import MAX_RECEIVING_BYTES, ReceiveBudget
 from detnewton.nodes.transport.references import ReferenceCache
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
 from detnewton.security.http import build_unauthorized_error, get_bearer_token
@@ -127,6 +129,9 @@ class Hub:
     ) -> None:
         self.refusal_counts: Counter[RejectionReason] = Counter()
         """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED and DUPLICATE_WORKER."""
+        self.on_transfer: Callable[[list[str]], None] = lambda _workers: None
+        """Called repeatedly with the workers whose messages wait behind a transfer that advances."""
+        self._budget = ReceiveBudget(MAX_RECEIVING_BYTES)
         self._verifier = verifier
         self._listener = listener
         self._upstream = upstream
@@ -290,6 +295,18 @@ class Hub:
         for connection in self._registry.connections:
             connection.channel.send(encode_value(UpstreamStalled()), UpstreamStalled)
 
+    def announce_pending_upload(self, worker: str) -> None:
+        for connection in self._registry.get_connections(worker):
+            if connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION:
+                connection.channel.send(encode_value(UploadPending()), UploadPending)
+
+    def repeat_probes(self) -> None:
+        """On a relay: a probe or its echo is lost at any change of the upstream path."""
+        self._unsynchronized_workers = set(filter(self.is_subscribed, self._unsynchronized_workers))
+        for worker in self._unsynchronized_workers:
+            assert self._upstream is not None
+            self._upstream.send_path_message(PathProbe(worker))
+
     def forward_path_message(self, message: PathMessage) -> None:
         """On a relay: deliver the leader's `message` to the worker that it names."""
         if isinstance(message, PathProbe) and message.worker in self._unsynchronized_workers:
@@ -396,6 +413,15 @@ class Hub:
             if self._upstream and all(route.channel.is_stalled for route in routes):
                 self._upstream.send_path_message(PathStalled(worker))
 
+    def _handle_transfer(self, connection: Connection) -> None:
+        if self._upstream:
+            self._report_liveness(connection.client)
+        elif not connection.is_relay:
+            self.on_transfer([connection.client])
+        else:
+            workers = connection.authorized_workers - connection.silent_workers
+            self.on_transfer([name for name in workers if connection in self._registry.get_subscribed_routes(name)])
+
     def _report_liveness(self, worker: str) -> None:
         if self._upstream:
             self._upstream.report_liveness(WorkerLiveness(worker, self.is_silent(worker)))
@@ -458,7 +484,7 @@ class Hub:
         if request.transport is None:
             return websocket
         connection = Connection(
-            MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat),
+            MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat, self._budget),
             client=identity.name if identity else claims.name,
             is_relay=is_relay,
             is_fallback=identity is not None and "standby" in request.query,
@@ -468,6 +494,7 @@ class Hub:
         connection.channel.protocol_version = version
         connection.channel.on_stall = lambda: self._handle_stall(connection)
         connection.channel.on_liveness = lambda: self._report_liveness(connection.client)
+        connection.channel.on_transfer = lambda: self._handle_transfer(connection)
         connection.channel.get_suspicion_factor = lambda: self._suspicion_factor
         try:
             self._registry.add_connection(connection)
@@ -530,6 +557,8 @@ class Hub:
         elif isinstance(message, WorkerLiveness):
             if connection in self._registry.get_connections(message.worker):
                 connection.record_liveness(message)
+                if not message.is_silent:
+                    self.on_transfer([message.worker])
         elif isinstance(message, PathStalled):
             self._registry.announce_worker_stall(message.worker, connection)
         else:

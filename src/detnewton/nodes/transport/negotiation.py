@@ -7,8 +7,10 @@ connection by `MessageChannel.protocol_version`. See journal/decisions/rolling-c
 
 from collections.abc import Mapping
 
-PROTOCOL_VERSION = 9
+PROTOCOL_VERSION = 10
 MIN_PROTOCOL_VERSION = 9
+TRANSFER_CONTROL_VERSION = 10
+"""It has receipts for a part of a message, the cancellation of a message, and `UploadPending`."""
 MAX_VERSION_PARAMETER = "max_version"
 VERSION_HEADER = "Detnewton-Protocol-Version"
 CONNECT_PATH = f"/v{MIN_PROTOCOL_VERSION}/connect"

@@ -6,9 +6,11 @@ link of lower rank in its group is open and not suspected of a stall. See journa
 
 import asyncio
 import logging
-from collections.abc import Callable
+import math
+import time
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -30,6 +32,7 @@ from detnewton.nodes.transport.frames import (
     RequestCleared,
     Subscribe,
     Unsubscribe,
+    UploadPending,
     UpstreamStalled,
     VectorBlob,
     VectorsMissing,
@@ -44,6 +47,8 @@ from detnewton.training.retrain.messages import (
     Rejection,
     RejectionReason,
     RoundRequest,
+    RoundTag,
+    Submission,
     WorkerMessage,
 )
 from detnewton.training.scheduler.messages import Allocation
@@ -54,6 +59,16 @@ STALE_EPOCH_TIMEOUT_SECONDS = 10.0
 """How long lower epochs stay ignored after the last assignment of a higher one has ended. A stale leader steps
 down within this time, whereas a cluster that was rebuilt with lower epochs must be followed eventually."""
 _PROBE_INTERVAL_SECONDS = 1.0
+_UPLOAD_PENDING_SECONDS = 2.0
+"""For which one `UploadPending` is valid."""
+
+
+class _UploadKey(NamedTuple):
+    """A submission's key in the send queue."""
+
+    tag: RoundTag
+    parts: tuple[tuple[str, int], ...]
+    """By worker and part number."""
 
 
 @dataclass(eq=False)
@@ -84,6 +99,12 @@ class Link:
     """Of the hub's latest assignment, also on a standby link."""
     replica_generation: int = 0
     slots: dict[str, SlotState] = field(default_factory=dict)
+    upload_pending_time: float = -math.inf
+
+    @property
+    def has_active_transfer(self) -> bool:
+        """Whether a transfer advances, on this connection or upstream of its relay."""
+        return self.channel.has_active_transfer or time.monotonic() < self.upload_pending_time + _UPLOAD_PENDING_SECONDS
 
     def get_assignments(self) -> dict[str, Assignment]:
         return {slot: state.assignment for slot, state in self.slots.items()}
@@ -127,6 +148,14 @@ def _get_rank(link: Link) -> int:
 
 def _is_preferred(link: Link, other: Link) -> bool:
     return link.group == other.group and link.rank < other.rank
+
+
+def _cancel_uploads(links: list[Link], retrain_id: str, kept_tag: RoundTag | None = None) -> None:
+    def is_abandoned(key: Hashable) -> bool:
+        return isinstance(key, _UploadKey) and key.tag.retrain_id == retrain_id and key.tag != kept_tag
+
+    for link in links:
+        link.channel.cancel_chunked_messages(is_abandoned)
 
 
 def _discard_older_state(state: SlotState, previous: SlotState) -> None:
@@ -183,13 +212,21 @@ class Uplink:
         """Queue `message` for the hub being followed or, if `is_repeat`, for another path to the same leader, if any.
 
         Each path preserves the order. Without a hub the message is dropped: the next assignment asks again.
+        A repeat is also dropped during an active transfer, which explains the missing reply and needs the bandwidth.
         """
         link = self.active_link
         if is_repeat:
+            if any(other.has_active_transfer for other in self.links):
+                return
             others = [other for other in self.links if other is not link and self._reaches_leader(other)]
             link = min((other for other in others if not other.is_suspected), key=_get_rank, default=link)
-        if link is not None:
-            link.channel.send(encode_value(message))
+        if link is None:
+            return
+        key = None
+        if isinstance(message, Submission):
+            key = _UploadKey(message.tag, tuple((item.worker, item.part_number) for item in message.contributions))
+        if key is None or key != link.channel.writing_key:
+            link.channel.send(encode_value(message), key, keeps_position=True)
 
     def get_urls(self) -> set[str]:
         """Return the URLs of the connected hubs."""
@@ -228,6 +265,8 @@ class Uplink:
                     self._handle_path_message(link, message)
                 case UpstreamStalled():
                     self.suspect_links([link])
+                case UploadPending():
+                    link.upload_pending_time = time.monotonic()
                 case WorkerReplaced():
                     self._on_replacement(link, message)
                 case ReferenceBlob():
@@ -278,6 +317,8 @@ class Uplink:
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
                 self.suspect_links([other for other in self.links if _is_preferred(other, link)])
+        elif active and active is not link and active.has_active_transfer:
+            pass  # A change of path would start the transfer again. The probe is repeated.
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
             active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
@@ -355,6 +396,7 @@ class Uplink:
             self._epoch_timer = loop.call_later(self._stale_epoch_timeout_seconds, self._reset_minimum_epoch)
         for slot in previous_slots.keys() - slots.keys():
             self.references.set_requested_digest(None, slot)
+            _cancel_uploads(self.links, previous_slots[slot].assignment.retrain_id)
             self._listener.handle_assignment(None, slot)
         for slot, state in self._slots.items():
             if state is (old_state := previous_slots.get(slot)):
@@ -362,6 +404,7 @@ class Uplink:
             if old_state and previous and link is not previous and state.assignment == old_state.assignment:
                 _discard_older_state(state, old_state)
             state.delivered_request = None
+            _cancel_uploads([other for other in self.links if other is not link], state.assignment.retrain_id)
             self._listener.handle_assignment(state.assignment, slot)
             for allocation in state.allocations.values():
                 self._listener.handle_allocation(allocation)
@@ -387,15 +430,15 @@ class Uplink:
             return
         if request:
             self._vector_digests[slot] = set(request.vectors)
+            digests = {digest for name in link.slots for digest in self._vector_digests.get(name, ())}
+            self._vectors = {digest: self._vectors[digest] for digest in digests & self._vectors.keys()}
+            _cancel_uploads(self.links, request.tag.retrain_id, request.tag)
         if request and (missing_digests := sorted(request.vectors.keys() - self._vectors.keys())):
             if state.fetched_request is not request:
                 state.fetched_request = request
                 link.channel.send(encode_value(VectorsMissing(missing_digests)), (VectorsMissing, slot))
             return
         state.delivered_request = request
-        if request:
-            digests = {digest for name in link.slots for digest in self._vector_digests.get(name, ())}
-            self._vectors = {digest: self._vectors[digest] for digest in digests & self._vectors.keys()}
-            if request.vectors:
-                request = replace(request, vectors={digest: self._vectors[digest] for digest in request.vectors})
+        if request and request.vectors:
+            request = replace(request, vectors={digest: self._vectors[digest] for digest in request.vectors})
         self._listener.handle_request(request, self.references[digest] if digest else None, slot)

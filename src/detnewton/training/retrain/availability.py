@@ -1,6 +1,7 @@
 """Whether each split of an open request will be reported: that depends on its best reader, whoever has it now."""
 
 import enum
+import math
 from functools import cache
 
 import numpy as np
@@ -61,15 +62,25 @@ def classify_splits(
         statuses[index] = max(statuses[index], SplitStatus.SILENT)
     statuses[table.is_placeholder | table.build_mask(table.find_shard_errors())] = SplitStatus.UNAVAILABLE
     # A worker whose inventory or verifications are outstanding may be a reader.
-    if unlisted := [
-        w for w in scheduler.workers.values() if w.is_connected and (w.has_pending_copies or not w.inventory)
-    ]:
-        names, has_pool = {n for w in unlisted for n in list_shard_names(w)}, any(w.shard is None for w in unlisted)
-        for index in np.flatnonzero(statuses == SplitStatus.UNAVAILABLE).tolist():
-            if index not in readers.failures and (has_pool or table.shards[table.shard_indices[index]].shard in names):
-                statuses[index] = SplitStatus.SILENT
+    pool_status, shard_statuses = SplitStatus.UNAVAILABLE, dict[str, SplitStatus]()
+    for worker in scheduler.workers.values():
+        if worker.is_connected and (worker.has_pending_copies or not worker.inventory):
+            status = _classify_unverified_worker(worker, remaining_seconds, min_progress_time)
+            pool_status = max(pool_status, status) if worker.shard is None else pool_status
+            shard_statuses |= {name: max(status, shard_statuses.get(name, status)) for name in list_shard_names(worker)}
+    for index in np.flatnonzero(statuses == SplitStatus.UNAVAILABLE).tolist() if pool_status or shard_statuses else ():
+        if index not in readers.failures:
+            shard = table.shards[table.shard_indices[index]].shard
+            statuses[index] = max(pool_status, shard_statuses.get(shard, pool_status))
     statuses[~is_open] = SplitStatus.COVERED
     return statuses
+
+
+def _classify_unverified_worker(worker: Worker, remaining_seconds: float, min_progress_time: float) -> SplitStatus:
+    """A worker that reads its files in order to hash them makes progress, although it has no splits yet."""
+    if worker.is_silent or not worker.inventory or worker.read_time == -math.inf:
+        return SplitStatus.SILENT
+    return SplitStatus.SLOW if worker.read_time >= min_progress_time and remaining_seconds > 0 else SplitStatus.OVERDUE
 
 
 def _classify_worker(worker: Worker, remaining_seconds: float, min_progress_time: float) -> SplitStatus:

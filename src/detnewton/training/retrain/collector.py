@@ -123,7 +123,7 @@ class Collector:
         hessian, id_sums, id_task = submission.hessian, submission.id_sums, self._id_task
         if self.is_closed:
             return RejectionReason.ROUND_CLOSED
-        if id_task and not id_sums:  # A relay that does not have the request yet has removed them.
+        if id_task and not id_sums:  # A relay that does not have the request has removed them.
             return RejectionReason.NOT_LEADER
         if id_sums and not (id_task and id_sums.is_well_formed(id_task)):
             return RejectionReason.MALFORMED
@@ -156,9 +156,11 @@ class Collector:
             return RejectionReason.NON_FINITE
         site, weight_sum = claim
         if self._task and self._layout:
-            has_right_hessian = has_hessian == self._task.expects_hessian(item.worker, item.is_supplement)
-            if not (has_right_hessian and self._layout.is_well_formed(item, part.splits, weight_sum)):
+            expects_hessian = self._task.expects_hessian(item.worker, item.is_supplement)
+            if (has_hessian and not expects_hessian) or not self._layout.is_well_formed(item, part.splits, weight_sum):
                 return RejectionReason.MALFORMED
+            if expects_hessian and not has_hessian:  # A relay that does not have the request has removed it.
+                return RejectionReason.NOT_LEADER
         return Response(site, splits, item)
 
 

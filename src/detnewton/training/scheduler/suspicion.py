@@ -53,9 +53,12 @@ class RequestClock:
         median_times = self._find_median_times(workers)
         self._find_lagging_workers(workers)
         median_load = median_low([w.load / w.thread_count for w in workers if w.primaries] or [1.0])
+        long_timeout = _STALL_FACTOR * self.timeout
         for worker in workers:
             if not (worker.is_connected and (worker.has_work or worker.inventory is None)):
                 worker.is_stalled = False
+                if worker.has_pending_copies and now > max(worker.contact_time, self._resume_time) + long_timeout:
+                    worker.is_silent = True
                 if worker in self._silently_late_workers or not worker.is_connected:
                     self._silently_late_workers.discard(worker)
                     worker.is_late = worker.is_slow = worker.is_far_behind = False
@@ -64,10 +67,9 @@ class RequestClock:
             contact_time, progress_time = (
                 max(t, self._resume_time) for t in (worker.contact_time, worker.progress_time)
             )
-            long_timeout = _STALL_FACTOR * self.timeout
             if now > min(max(contact_time, response_time) + self.timeout, contact_time + long_timeout):
                 worker.is_silent = True
-            worker.is_stalled = now > progress_time + long_timeout
+            worker.is_stalled = now > max(progress_time, worker.transfer_time) + long_timeout
             (self._silently_late_workers.add if worker.is_silent else self._silently_late_workers.discard)(worker)
             if worker.has_open_primaries and not worker.is_superseded:
                 # A site of one worker, or of slow ones, is compared with the others.

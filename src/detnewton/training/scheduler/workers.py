@@ -68,6 +68,11 @@ class Worker:
     contact_time: float = 0.0
     progress_time: float = 0.0
     """`contact_time` and `progress_time` also advance when it gets work after having had none."""
+    transfer_time: float = -math.inf
+    """When a transfer that holds up its reports last advanced, if no report has arrived since."""
+    read_time: float = -math.inf
+    """When a report last showed that it had read more bytes from storage, for a load or for a fingerprint."""
+    _reported_read_byte_count: int = 0
     is_silent: bool = False
     is_stalled: bool = False
     """It reports, but without progress."""
@@ -180,12 +185,19 @@ class Worker:
     def record_contact(self, now: float) -> None:
         self.contact_time, self.is_silent = now, False
 
+    def record_transfer(self, now: float) -> None:
+        self.record_contact(now)
+        self.transfer_time = now
+
     def record_advance(self, now: float) -> None:
         self.progress_time, self.is_stalled, self.has_read = now, False, True
 
     def record_progress(self, report: WorkerProgress, now: float) -> bool:
         """Return whether the report, which is for the open request, shows progress."""
         self.read_byte_count = max(self.read_byte_count, report.read_byte_count)
+        if report.read_byte_count != self._reported_read_byte_count:
+            self._reported_read_byte_count, self.read_time = report.read_byte_count, now
+        self.transfer_time = -math.inf
         self.memory_capacity = report.capacity or self.memory_capacity
         self.is_capacity_measured = report.capacity > 0
         self._record_reads(report)

@@ -8,6 +8,7 @@ from functools import partial
 from detnewton.formats.settings import TimingSettings
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.transport.hub import Hub
+from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import RejectionReason, Submission, WorkerIdentity, get_retrain_id
 from detnewton.training.scheduler.memory_limits import MemoryLimits
 from detnewton.training.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
@@ -28,6 +29,7 @@ class Drivers:
         )
         self._drivers: dict[str, MachineDriver] = {}
         """By slot."""
+        hub.on_transfer = self._record_transfer
         self.reset()
 
     def reset(self) -> None:
@@ -54,6 +56,14 @@ class Drivers:
             self._memory_limits.record_departure(identity.name)
         for driver in self._drivers.values():
             driver.add_event(lambda members, _: members.disconnect_worker(identity.name))
+
+    def _record_transfer(self, names: list[str]) -> None:
+        def record_in_members(members: Members, now: float) -> None:
+            for worker in filter(None, map(members.workers.get, names)):
+                worker.record_transfer(now)
+
+        for driver in self._drivers.values():
+            driver.add_event(record_in_members)
 
     def deliver_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission) -> bool:
         """Return False if its retrain is not running."""
