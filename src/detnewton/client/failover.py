@@ -14,7 +14,15 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from detnewton.api import EPOCH_HEADER, HEARTBEAT_HEADER, HEARTBEAT_OPTION, LEADER_HEADER, MAX_WAIT_SECONDS, Health
+from detnewton.api import (
+    CHANNEL_VERSION_HEADER,
+    EPOCH_HEADER,
+    HEARTBEAT_HEADER,
+    HEARTBEAT_OPTION,
+    LEADER_HEADER,
+    MAX_WAIT_SECONDS,
+    Health,
+)
 from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -90,8 +98,9 @@ class ReplicaPool:
         is_stale: Callable[[HttpResponse], bool] = lambda response: False,
         report_failure: Callable[[], None] = lambda: None,
     ) -> HttpResponse:
-        """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer.
+        """GET `path`, as a long poll if `wait_seconds` is positive.
 
+        A response for which `is_stale` holds is returned only after every other replica has been tried once.
         `report_failure` is called whenever one replica has failed.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
@@ -131,7 +140,7 @@ class ReplicaPool:
                     failures.append(error)
                     continue
                 self._has_had_response = True
-                if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                if not _is_retryable(response):
                     self._request_order.rotate_to_endpoint(endpoint)
                     yield _check_status(response)
             requests |= {start_read(endpoint): endpoint for endpoint in others}
@@ -140,11 +149,17 @@ class ReplicaPool:
             raise _build_certificate_error(map(str, failures))
 
     def poll(
-        self, path: str, query: Mapping[str, object], max_wait_seconds: float, report_failure: Callable[[], None]
+        self,
+        path: str,
+        query: Mapping[str, object],
+        max_wait_seconds: float,
+        report_failure: Callable[[], None],
+        min_version: int,
     ) -> HttpResponse:
         """Long-poll the channel `path` for at most `max_wait_seconds`, on a random replica other than the leader.
 
         Without heartbeats a silent replica is noticed only when the poll times out, so the poll is then short.
+        The replica ends the poll if the channel's version is below `min_version`.
         """
         start_time = time.monotonic()
         if start_time >= self._rebalance_time:
@@ -161,7 +176,7 @@ class ReplicaPool:
                 None,
                 connect_seconds=self.request_timeout_seconds,
                 response_seconds=self.request_timeout_seconds + min(wait_seconds, heartbeat_seconds or math.inf),
-                headers={"Connection": HEARTBEAT_OPTION},
+                headers={"Connection": HEARTBEAT_OPTION, CHANNEL_VERSION_HEADER: str(min_version)},
             )
             if interval := response.headers[HEARTBEAT_HEADER]:
                 self._heartbeat_seconds[endpoint] = float(interval)
@@ -172,7 +187,7 @@ class ReplicaPool:
         if heartbeat_seconds := self._heartbeat_seconds.get(endpoint):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 response = send_poll(endpoint, heartbeat_seconds)
-            if response is None or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            if response is None or _is_retryable(response):
                 response = None
                 report_failure()
                 self._release_endpoint(endpoint)
@@ -191,14 +206,20 @@ class ReplicaPool:
                 order.demote_endpoint(other)
         return _check_status(response)
 
-    def download(self, path: str, check_response: Callable[[HttpResponse], None]) -> HttpResponse:
-        """GET a large file from the replica of the polls. An `OSError` from `check_response` moves on to the next."""
+    def download(
+        self, path: str, check_response: Callable[[HttpResponse], None], *, follows_read: bool
+    ) -> HttpResponse:
+        """GET a large file from the replica of the polls, or with `follows_read` from that of the last read.
+
+        An `OSError` from `check_response` moves on to the next.
+        """
 
         def send_download(endpoint: Endpoint) -> HttpResponse:
             check_response(response := self._send_request(endpoint, "GET", path, None, self.request_timeout_seconds))
             return response
 
-        return self._fail_over(self._poll_order, send_download, lambda response: False, self._timeout_seconds)
+        order = self._request_order if follows_read else self._poll_order
+        return self._fail_over(order, send_download, lambda response: False, self._timeout_seconds)
 
     def _rebalance_polls(self) -> None:
         """Try a random replica first and the current one second, so that a restarted replica gets readers again."""
@@ -281,7 +302,7 @@ class ReplicaPool:
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds, is_any_trusted = FIRST_BACKOFF_SECONDS, False
         while True:
-            failures, untrusted_count = [], 0
+            failures, untrusted_count, stale_response = [], 0, None
             for endpoint in order.list_endpoints():
                 try:
                     response = send(endpoint)
@@ -291,14 +312,16 @@ class ReplicaPool:
                     report_failure()
                     continue
                 is_any_trusted = self._has_had_response = True
-                if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                if _is_retryable(response):
                     failures.append(f"{endpoint.url}: {response.describe_error()}")
                 elif is_stale(response):
-                    failures.append(f"{endpoint.url}: its version is below one that this client has seen")
+                    stale_response = response
                 else:
                     order.rotate_to_endpoint(endpoint)
                     return _check_status(response)
                 report_failure()
+            if stale_response is not None:
+                return _check_status(stale_response)
             is_late = time.monotonic() >= deadline
             if untrusted_count == len(self._endpoints) or (
                 untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)
@@ -316,6 +339,12 @@ class ReplicaPool:
         """
         is_majority = 2 * untrusted_count > len(self._endpoints)
         return is_majority and is_late if self._has_had_response else is_majority or is_late
+
+
+def _is_retryable(response: HttpResponse) -> bool:
+    """408 and 429 come from a proxy."""
+    is_throttled = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    return is_throttled or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
 
 
 def _is_untrusted(error: Exception) -> bool:

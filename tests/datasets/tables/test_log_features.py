@@ -147,6 +147,25 @@ def test_iceberg_position_deletes_apply_and_equality_deletes_are_refused(tmp_pat
         train_model(table.metadata_location)
 
 
+def test_absent_delete_file_skips_only_its_hour(tmp_path):
+    (table := create_iceberg_table(tmp_path)).append(ROWS)
+    add_delete_file(table, path := tmp_path / "positions.parquet", DataFileContent.POSITION_DELETES)
+    table.append(create_rows(2, 1))
+    path.unlink()
+    assert list_files(table.metadata_location, "hour=2", window=2).file_count == 1
+
+
+def test_deleted_row_does_not_define_a_vectors_length(tmp_path):
+    vectors = [[row["x"], row["y"]] for row in ROWS.to_pylist()]
+    rows = pa.table({"v": [[0.0], *vectors[1:]], "label": ROWS["label"]})
+    write_deltalake(tmp_path, rows, configuration={"delta.enableDeletionVectors": "true"})
+    added = json.loads((tmp_path / f"_delta_log/{0:020d}.json").read_text().splitlines()[-1])["add"]
+    bitmap = struct.pack("<i", 1681511377) + BitMap64([0]).serialize()
+    vector = {"storageType": "i", "pathOrInlineDv": encode_z85(bitmap), "cardinality": 1}
+    write_second_commit(tmp_path, {"add": added | {"deletionVector": vector}})
+    assert_optimum(train_model(tmp_path), ROWS[1:].rename_columns({"x": "v[0]", "y": "v[1]"}))
+
+
 def test_only_an_iceberg_replace_operation_is_a_compaction(tmp_path):
     table = create_iceberg_table(tmp_path)
     for rows in ROWS[:1000], ROWS[1000:]:
@@ -263,6 +282,14 @@ def test_delta_protocol_and_metadata_come_from_a_checkpoint(tmp_path, mode):
     assert_optimum(train_model(tmp_path / "hour=1"), ROWS)
 
 
+def test_delta_table_may_be_created_without_a_schema(tmp_path):
+    actions = write_delta_table(tmp_path, {})
+    write_second_commit(tmp_path, *({kind: actions[kind]} for kind in ("metaData", "add")))
+    first_actions = {"protocol": actions["protocol"]}, {"metaData": {"id": actions["metaData"]["id"]}}
+    (tmp_path / f"_delta_log/{0:020d}.json").write_text("\n".join(map(json.dumps, first_actions)))
+    assert_optimum(train_model(tmp_path), ROWS)
+
+
 def test_delta_table_in_azure(tmp_path):
     with run_azure_emulator() as bucket:
         for path in filter(Path.is_file, append_hours(tmp_path / "table", [1, 2]).rglob("*")):
@@ -298,7 +325,7 @@ def test_where_selects_the_partitions_of_both_formats(tmp_path):
     assert list_files(root, "all", where="hour = 2").digest == original.digest
 
 
-@pytest.mark.parametrize("day_format", ["%Y-%m-%d", "%d-%m-%Y"])
+@pytest.mark.parametrize("day_format", ["%Y-%m-%d", "%d-%m-%Y", "%Y-%-m-%-d"])
 def test_iceberg_partitions_are_ordered_across_overlapping_manifests(tmp_path, day_format):
     table, pattern = create_iceberg_table(tmp_path), f"dt={day_format}/hour=%H"
     table.update_schema().add_column("dt", StringType()).commit()
