@@ -1,34 +1,67 @@
 """The storage and the retention of shard registrations."""
 
+from msgspec.structs import replace
+
 from detnewton.control import registrations
 from detnewton.control.commands import RegisterShards, RestoreCluster
 from detnewton.control.documents import StateDecoder, encode_changes
-from detnewton.control.registrations import MAX_SNAPSHOT_COUNT, find_registrations
-from detnewton.control.state import ClusterState, LogicalTime, SnapshotId
+from detnewton.control.draft import StateDraft
+from detnewton.control.registrations import MAX_SNAPSHOT_COUNT, build_context, find_registrations
+from detnewton.control.requests import build_retrain
+from detnewton.control.state import ClusterState, LogicalTime, Origin, SnapshotId, StoredRegistration, TrainingRequest
 from detnewton.control.transitions import apply_command
+from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.registrations import ShardRegistration, SnapshotRegistration
+from detnewton.formats.settings import TrainingSettings
 from tests.control.world import CONFIG
 
 TODAY, TOMORROW = (SnapshotId("day/hour-05", LogicalTime("", seconds)) for seconds in (0, 86_400))
 
 
-def register_files(state, name, file_count=1, newest_snapshot=None):
-    shard = ShardRegistration("s", "listing", {f"s/{index}": "1:a" for index in range(file_count)})
-    registration = SnapshotRegistration(name, "catalog", {"s": shard} if file_count else {})
-    return apply_command(state, RegisterShards([registration], newest_snapshot or SnapshotId(name)), CONFIG, 0.0)
+def register_files(state, name, file_count=1, time=None, shard_name="s", **fields):
+    shard = ShardRegistration("s", "listing", {f"s/{index}": "1:a" for index in range(file_count)}, **fields)
+    command = RegisterShards([SnapshotRegistration(name, "catalog", {shard_name: shard})], [SnapshotId(name, time)])
+    return apply_command(state, command, CONFIG, 0.0)
+
+
+def get_other_cycle_keys(state, snapshot, allows_older=False):
+    request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings())
+    retrain = replace(build_retrain(StateDraft(state, CONFIG, 0.0), request, Origin.REQUEST), allows_older=allows_older)
+    return build_context(state, retrain, [snapshot], False).other_cycle_keys.get(snapshot.name, {}).get("s", set())
 
 
 def test_stored_registration_applies_only_to_its_own_time():
-    state = register_files(ClusterState(), TODAY.name, newest_snapshot=TODAY)
+    state = register_files(ClusterState(), TODAY.name, time=TODAY.time)
     assert StateDecoder().decode_state(encode_changes(None, state)) == state
-    assert list(find_registrations(state, TODAY)) == [TODAY.name] and not find_registrations(state, TOMORROW)
+    assert list(find_registrations(state, [TODAY])) == [TODAY.name] and not find_registrations(state, [TOMORROW])
 
 
-def test_registration_ends_with_its_withdrawal_a_change_in_a_later_window_or_a_restore():
+def test_registration_ends_with_a_restore():
     state = register_files(ClusterState(), "hour-1")
-    assert not register_files(state, "hour-1", file_count=0).registrations
-    assert not register_files(state, "hour-1", 2, SnapshotId("hour-2")).registrations
-    assert not apply_command(state, RestoreCluster("other", {}), CONFIG, 0.0).registrations
+    assert state.registrations and not apply_command(state, RestoreCluster("other", {}), CONFIG, 0.0).registrations
+
+
+def test_concurrent_retrain_removes_no_shard_and_lowers_no_revision():
+    state = register_files(register_files(ClusterState(), "hour", confirmed_revision=9), "hour", confirmed_revision=5)
+    assert state.registrations["hour"].value.shards["s"].confirmed_revision == 9
+    value = register_files(state, "hour", shard_name="other").registrations["hour"].value
+    assert (list(value.shards), list(value.unconfirmed_shards)) == (["other"], ["s"])
+
+
+def test_keys_of_a_recurring_name_outlast_its_registration():
+    state = register_files(ClusterState(), TODAY.name, time=TODAY.time, file_keys=("key",))
+    for index in range(MAX_SNAPSHOT_COUNT):
+        state = register_files(state, f"hour-{index}")
+    assert not state.registrations[TODAY.name].value.shards
+    assert (get_other_cycle_keys(state, TOMORROW), get_other_cycle_keys(state, TODAY)) == ({"key"}, set())
+    assert not get_other_cycle_keys(state, TOMORROW, allows_older=True)
+
+
+def test_registration_of_release_0_5_identifies_its_cycle_by_its_listing():
+    shards = {"s": ["s", "listing", {"s/0": "1:a"}]}
+    fields = [{"snapshot": TODAY.name, "catalog_digest": "catalog", "shards": shards}, TODAY.time, 1]
+    state = ClusterState(registrations={TODAY.name: decode_value(encode_value(fields), StoredRegistration)})
+    assert get_other_cycle_keys(state, TOMORROW) == {"listing"}
 
 
 def test_least_recently_written_registrations_expire(monkeypatch):

@@ -26,6 +26,7 @@ REQUEST = RegistrationContext(request_revision=1, is_operator_request=True)
 """A retrain that has it again continues the same request, as after a failover."""
 LATER_REQUEST = RegistrationContext(request_revision=5, is_operator_request=True)
 LATER_DUE_TIME = RegistrationContext(request_revision=5)
+TRUSTING = RegistrationContext(request_revision=1, trusts_unverified_copies=True)
 
 
 class PrivateDiskRetrain:

@@ -228,6 +228,7 @@ class Simulation:
         is_upper_bound=False,
         initial_model=None,
         timeout=3600,
+        trusts_copies=None,
         **settings,
     ):
         """Return when the retrain and its renewal have ended, or with no outcome after `timeout` virtual seconds.
@@ -235,6 +236,7 @@ class Simulation:
         `files` maps paths to `Rows`, and a path's first component is its shard. `older` holds the same for each older
         snapshot of a window. Without `workers`, each shard has one of its own. `sizes` maps the newest snapshot's
         shards to their declared `SplitSize`. Without `is_listed`, the leader knows only the shards' names.
+        `trusts_copies` is `snapshots.trust_unverified_copies`, which by default is set for a pool.
         """
         self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
         self._window, self._request_count = [files, *older], self._request_count + 1
@@ -242,6 +244,8 @@ class Simulation:
         shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
         shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
         self._specs = workers or [WorkerSpec(name, shard_sites[shard], shard) for name, shard in shard_workers]
+        has_pool = any(spec.shard is None for spec in self._specs)
+        self._trusts_copies = has_pool if trusts_copies is None else trusts_copies
         self._processes = {spec: self._processes[spec] for spec in self._specs if spec in self._processes}
         self._site_files, self._loaded_splits = defaultdict(dict), {}
         self._catalogs = [
@@ -373,7 +377,7 @@ class Simulation:
 
     def _load_registrations(self):
         return dict(self.registrations), RegistrationContext(
-            request_revision=self._request_count, is_operator_request=True
+            request_revision=self._request_count, is_operator_request=True, trusts_unverified_copies=self._trusts_copies
         )
 
     def _transmit(self, name, connection, deliver):

@@ -3,9 +3,20 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.training.scheduler.messages import ShardFingerprints
-from tests.training.private_disks import CURRENT, FIRST, LARGE, STALE, TIMING, PrivateDiskRetrain
+from tests.training.private_disks import (
+    CURRENT,
+    FIRST,
+    LARGE,
+    LATER_DUE_TIME,
+    LATER_REQUEST,
+    REQUEST,
+    STALE,
+    TIMING,
+    PrivateDiskRetrain,
+)
 
 COMPACTED = LARGE | {"large/compacted": "paged:190:f"}
 CORRECTED = CURRENT | {"s/new-1": "paged:100:corrected"}
@@ -76,50 +87,31 @@ def test_stored_registration_lets_a_standby_replace_a_dead_worker(catalog_digest
 
 
 def test_stored_registration_does_not_hide_a_correction_that_is_listed_or_hashed_slowly():
-    retrain = PrivateDiskRetrain(register_shard().stored)
+    retrain = PrivateDiskRetrain(register_shard().stored, context=LATER_REQUEST)
     retrain.connect_worker("s")
     retrain.set_files("standby", CURRENT)
-    assert retrain.get_readers(BEYOND_TIMEOUTS) == build_readers()
+    assert retrain.get_readers(BEYOND_TIMEOUTS) == {}
     retrain.set_files("s", CORRECTED, report=UNHASHED)
     assert retrain.get_readers(BEYOND_TIMEOUTS) == {} and "s" not in retrain.stored["hour"].shards
     retrain.set_files("s", CORRECTED)
     assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]}
 
 
-def test_stored_registration_is_not_used_while_its_worker_may_be_reconnecting():
-    retrain = PrivateDiskRetrain(register_shard().stored)
+@pytest.mark.parametrize("context", [LATER_REQUEST, LATER_DUE_TIME])
+def test_registration_from_before_the_request_verifies_no_copy(context):
+    retrain = PrivateDiskRetrain(register_shard().stored, context=context)
     retrain.set_files("standby", CURRENT)
-    assert retrain.advance_time(0.9 * TIMING.disconnect_grace_seconds) is None
-    assert retrain.list_awaited_names() == ["s"]
+    assert retrain.get_readers(BEYOND_TIMEOUTS) == {} and not retrain.list_awaited_names()
+    assert "worker 's'" in retrain.get_error() and "manifest --write" in retrain.get_error()
     retrain.set_files("s", CORRECTED)
     assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]} and not retrain.list_awaited_names()
 
 
-def test_dead_designated_worker_is_awaited_for_the_disconnect_grace_only_if_a_standby_has_copies():
+def test_hung_designated_worker_does_not_block_a_registration_since_the_request():
     retrain = PrivateDiskRetrain(register_shard().stored)
-    assert retrain.get_readers() == build_readers() and not retrain.list_awaited_names()
+    retrain.connect_worker("s")
     retrain.set_files("standby", CURRENT)
-    retrain.advance_time(0.9 * TIMING.disconnect_grace_seconds)
-    assert retrain.list_awaited_names() == ["s"]
-    assert retrain.get_readers() == build_readers("standby") and not retrain.list_awaited_names()
-
-
-def test_designated_worker_that_reconnects_without_listing_is_awaited_for_the_straggler_timeout():
-    retrain = PrivateDiskRetrain(register_shard().stored)
-    retrain.set_files("standby", CURRENT)
-
-    def list_awaited_names_during_reconnection():
-        retrain.connect_worker("s")
-        retrain.advance_time(8)
-        names = retrain.list_awaited_names()
-        retrain.members.disconnect_worker("s")
-        retrain.advance_time(2)
-        return [names, retrain.list_awaited_names()]
-
-    while retrain.now < TIMING.straggler_timeout_seconds - 1:
-        assert list_awaited_names_during_reconnection() == [["s"], ["s"]]
-    assert list_awaited_names_during_reconnection() == [[], []]
-    assert retrain.get_readers() == build_readers("standby")
+    assert retrain.get_readers(6) == build_readers("standby") and not retrain.list_awaited_names()
 
 
 @pytest.mark.parametrize("is_same_retrain", [False, True])
@@ -135,13 +127,48 @@ def test_standby_replaces_a_primary_whose_new_disk_is_empty_unless_it_has_the_ma
     assert retrain.get_readers() == build_readers("standby")
 
 
-def test_file_that_is_lost_during_an_attempt_stays_in_its_list_but_not_in_the_next_ones():
+@pytest.mark.parametrize("context", [REQUEST, LATER_DUE_TIME, LATER_REQUEST])
+def test_lost_file_stays_in_its_list_until_an_operators_next_request(context):
     retrain = register_shard()
     retrain.set_files("s", FIRST)
     assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": []}
-    retrain = PrivateDiskRetrain(retrain.stored)
+    retrain = PrivateDiskRetrain(retrain.stored, context=context)
     retrain.set_files("s", FIRST)
-    assert retrain.get_readers() == {"s/new-0": ["s"]}
+    assert retrain.get_readers() == {"s/new-0": ["s"]} | ({} if context is LATER_REQUEST else {"s/new-1": []})
+
+
+def test_lost_file_stays_in_its_list_when_a_late_shard_registers():
+    retrain = register_shard(large_files=None, is_large_exact=False)
+    retrain.set_files("s", FIRST)
+    retrain.advance_time()
+    retrain.set_files("large", LARGE)
+    assert retrain.get_readers(BEYOND_TIMEOUTS) == {"s/new-0": ["s", "standby"], "s/new-1": []}
+
+
+@pytest.mark.parametrize("is_standby_slow", [False, True])
+def test_refilled_disk_defines_a_shorter_shard_than_its_standby_has_only_after_a_cancellation(is_standby_slow):
+    retrain = PrivateDiskRetrain(register_shard().stored, context=LATER_REQUEST)
+    retrain.connect_worker("standby")
+    retrain.set_files("s", FIRST)
+    retrain.advance_time(10 * is_standby_slow)
+    retrain.set_files("standby", CURRENT)
+    assert retrain.get_readers(30) == {"s/new-0": ["s", "standby"], "s/new-1": []}
+    assert "delete that marker" in retrain.get_error() and "cancel the retrain" in retrain.get_error()
+    for cancelled_revision, lost_files in ((0, {"s/new-1": []}), (6, {})):
+        context = replace(LATER_REQUEST, request_revision=7, cancelled_revision=cancelled_revision)
+        successor = PrivateDiskRetrain(retrain.stored, context=context)
+        successor.set_files("standby", CURRENT)
+        successor.set_files("s", FIRST)
+        assert successor.get_readers() == {"s/new-0": ["s", "standby"]} | lost_files
+
+
+def test_request_gives_up_a_lost_file_once_a_slow_standby_turns_out_to_lack_it():
+    retrain = PrivateDiskRetrain(register_shard().stored, context=LATER_REQUEST)
+    retrain.connect_worker("standby")
+    retrain.set_files("s", FIRST)
+    assert retrain.get_readers(6) == {"s/new-0": ["s"], "s/new-1": []}
+    retrain.set_files("standby", FIRST)
+    assert retrain.get_readers() == {"s/new-0": ["s", "standby"]}
 
 
 def test_loaded_rows_outlast_retention_and_a_failover_before_the_first_round():
@@ -162,12 +189,13 @@ def test_unconfirmed_shard_is_missing_once_another_has_new_files(fault, large_fi
         files = {} if fault == "emptied" else CURRENT
         retrain.set_files("s", files, is_marked=fault != "unmarked", is_repeated=fault == "repeated")
     retrain.set_files("large", COMPACTED)
-    assert retrain.get_readers() == {} or retrain.list_awaited_names() == ["s"]
-    assert retrain.get_readers(BEYOND_TIMEOUTS) == {} and not retrain.list_awaited_names()
+    expected = build_readers() if fault == "emptied" else {}  # An emptied disk confirms a loss.
+    assert retrain.get_readers() == expected or retrain.list_awaited_names() == ["s"]
+    assert retrain.get_readers(BEYOND_TIMEOUTS) == expected and not retrain.list_awaited_names()
 
     successor = PrivateDiskRetrain(retrain.stored, COMPACTED)
     successor.set_files("standby", CURRENT)
-    assert successor.get_readers() == {}
+    assert successor.get_readers() == expected
 
     retrain.paused_workers.clear()
     retrain.set_files("s", CURRENT)
@@ -181,14 +209,21 @@ def test_frozen_standby_is_not_awaited():
     assert retrain.get_readers() == build_readers("s", "standby") and not retrain.list_awaited_names()
 
 
+@pytest.mark.parametrize("is_rewritten", [False, True])
 @pytest.mark.parametrize("first_name", ["s", "large"])
-def test_moved_file_is_planned_once_whichever_disk_is_listed_first(first_name):
-    retrain, disks = register_shard(), {"s": FIRST, "large": COMPACTED}
+def test_moved_file_is_read_once_whichever_disk_is_listed_first(first_name, is_rewritten):
+    """Only an equal fingerprint proves a move. Otherwise the file is missing data, which no standby may supply."""
+    large_files = COMPACTED if is_rewritten else LARGE | {"large/moved": CURRENT["s/new-1"]}
+    retrain, disks = register_shard(), {"s": FIRST, "large": large_files}
     for name, files in disks.items():
         retrain.set_files(name, files, is_listed=name == first_name)
     retrain.advance_time()
-    retrain.set_files("large", COMPACTED)
-    assert retrain.get_readers(prefix="").keys() == (FIRST | COMPACTED).keys()
+    retrain.set_files("large", large_files)
+    expected = dict.fromkeys(large_files, ["large"]) | {"s/new-0": ["s", "standby"]}
+    expected |= {"s/new-1": []} if is_rewritten else {}
+    assert retrain.get_readers(4, prefix="") == expected
+    retrain.set_files("s", FIRST, is_marked=False)
+    assert retrain.get_readers(prefix="") == expected
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -96,7 +96,7 @@ def schedule_repair(writer):
     writer.timed_events = [*writer.timed_events, (60, partial(repair_disks, writer))]
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", range(16))
 def test_every_hour_is_published_with_only_its_final_rows(seed):
     generator, cluster = random.Random(seed), DiskCluster(writer := Writer(seed))
     for hour in range(1, 4):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.fingerprints import combine_fingerprints, get_byte_count
+from detnewton.formats.registrations import RegistrationContext
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.training.retrain.availability import SplitStatus
@@ -34,7 +35,9 @@ TIMING = TimingSettings()
 class Retrain:
     """A state machine for a snapshot of one file."""
 
-    def __init__(self, root_file=FILE, manifest=None, planner=None, feature_names=("x",), block_list=""):
+    def __init__(
+        self, root_file=FILE, manifest=None, planner=None, feature_names=("x",), block_list="", trusts_copies=False
+    ):
         shard = ShardExpectation(
             age=0,
             shard=FILE.shard,
@@ -49,7 +52,13 @@ class Retrain:
         window = Window(catalogs=[catalog], feature_names=feature_names and list(feature_names))
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings())
         self.planner, self.now, self.instructions = planner or Planner(), 0.0, []
-        start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1)
+        start = RetrainStart(
+            retrain_id="id",
+            spec=spec,
+            window=window,
+            epoch=1,
+            registration_context=RegistrationContext(trusts_unverified_copies=trusts_copies),
+        )
         self.machine = RetrainMachine(start, TIMING, self.planner, 2, 0.0)
         self.members, self._digests = self.machine.members, {}
 
@@ -156,16 +165,16 @@ def test_sampled_fingerprint_rejects_a_copy_but_verifies_none():
 
 @pytest.mark.parametrize("stale", [STALE, "paged:99:stale", "paged:101:stale"])
 def test_different_copies_that_match_a_manifest_without_hashes_are_missing_in_this_retrain_only(stale):
-    retrain = Retrain(None)
+    retrain = Retrain(None, trusts_copies=True)
     retrain.add_holders(a=stale, b=VALID)
     assert "workers 'a' and 'b' have different copies" in retrain.get_error() and not retrain.list_tasks()
-    retrain = Retrain(None, planner=retrain.planner)
+    retrain = Retrain(None, planner=retrain.planner, trusts_copies=True)
     retrain.add_holders(b=VALID)
     assert retrain.list_readers() == ["b"]
 
 
 def test_agreement_waits_for_every_connected_holder():
-    retrain = Retrain(None)
+    retrain = Retrain(None, trusts_copies=True)
     retrain.add_holders(a=STALE)
     retrain.add_worker("b")
     retrain.advance_time(2 * TIMING.straggler_timeout_seconds)
@@ -175,7 +184,7 @@ def test_agreement_waits_for_every_connected_holder():
 
 
 def test_file_without_a_hash_has_no_reader_until_a_late_holder_has_reported():
-    retrain = Retrain(None)
+    retrain = Retrain(None, trusts_copies=True)
     retrain.add_holders(a=VALID)
     assert retrain.list_readers() == ["a"]
     layout_id = retrain.members.supervisor.layout_id
@@ -187,7 +196,7 @@ def test_file_without_a_hash_has_no_reader_until_a_late_holder_has_reported():
 
 
 def test_copy_that_is_unreadable_or_still_being_written_does_not_invalidate_another():
-    retrain = Retrain(None)
+    retrain = Retrain(None, trusts_copies=True)
     retrain.add_holders(a=VALID)
     retrain.add_worker("b", replace(COPY, byte_count=50), is_marked=False)
     retrain.add_worker("c")
@@ -216,7 +225,7 @@ def test_stalled_read_is_awaited_as_silent_and_a_failed_one_is_not(source, is_st
 
 
 def test_stalled_copy_does_not_delay_the_agreement_of_the_others():
-    retrain = Retrain(None)
+    retrain = Retrain(None, trusts_copies=True)
     retrain.add_holders(a=VALID)
     retrain.add_worker("b")
     retrain.send_report("b", errors={FILE.path: "no result"}, stalled_paths=[FILE.path])

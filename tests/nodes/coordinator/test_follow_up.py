@@ -7,6 +7,7 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -135,6 +136,21 @@ def test_cluster_retrains_by_itself_when_missing_data_returns(tmp_path, start_cl
     model = client.wait_for_model(partial.version, timeout_seconds=60)
     assert (model.coverage, model.retrain_id) == (1, client.get_retrain(client.get_retrain(partial.id).follow_up_id).id)
     assert compute_model_gap(model, paths) <= 1e-8
+
+
+def test_partial_id_model_gets_a_follow_up(tmp_path, start_cluster, paths):
+    for path in paths:
+        table = pq.read_table(path)
+        pq.write_table(table.append_column("ad", [[f"ad-{row % 7}" for row in range(len(table))]]), path)
+    assert run_command("manifest", paths[0].parent, "--write").returncode == 0
+    cluster = start_cluster(tmp_path / "data", "--set=timing.disconnect_grace_seconds=0.2", replica_count=1)
+    client = cluster.client
+    cluster.kill_node("small")
+    partial = client.wait_for_retrain(client.submit_retrain("hour-1", ids=["ad"]), timeout_seconds=120)
+    assert client.get_model().missing_shards == ["small"]
+    cluster.restart_node("small")
+    model = client.wait_for_model(partial.version, timeout_seconds=120)
+    assert model is not None and model.ids and (model.coverage, model.row_count) == (1, 10_500)
 
 
 def test_data_that_returns_after_a_partial_follow_up_starts_another(tmp_path, start_cluster, paths):

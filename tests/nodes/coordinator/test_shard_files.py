@@ -9,7 +9,7 @@ from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.snapshots import SnapshotInspector
 from detnewton.training.scheduler.messages import ShardFingerprints
 from testing.commands import run_command
-from tests.training.private_disks import CURRENT, FIRST, STALE, TIMING, PrivateDiskRetrain
+from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, STALE, TIMING, TRUSTING, PrivateDiskRetrain
 
 
 @pytest.mark.parametrize("is_upper_bound", [False, True])
@@ -50,7 +50,7 @@ def test_path_that_nobody_holds_is_missing_data():
 
 @pytest.mark.parametrize("is_marked", [False, True])
 def test_shard_fingerprint_rejects_a_holder_with_other_paths(is_marked):
-    retrain = PrivateDiskRetrain(fingerprint="current", is_upper_bound=False)
+    retrain = PrivateDiskRetrain(fingerprint="current", is_upper_bound=False, context=TRUSTING)
     retrain.set_files("pool-0", STALE, is_marked=is_marked, shard_fingerprint="stale")
     retrain.set_files("pool-1", CURRENT, is_marked=is_marked, shard_fingerprint="current")
     assert retrain.get_readers() == {"s/new-0": ["pool-1"], "s/new-1": ["pool-1"]}
@@ -86,11 +86,9 @@ MERGED = {"s/old-0": "paged:100:c", "s/merged": "paged:100:f"}
     [
         [MERGED],
         [{"s/old-0": "paged:100:c"}, MERGED],
-        [STALE | MERGED, MERGED],
-        [STALE | CURRENT, CURRENT | {"s/old-1": "paged:100:d"}, CURRENT],
         [{"s/old-0": "paged:200:f"}],
     ],
-    ids=["compaction", "deletion first", "copy first", "gradual replacement", "rewrite"],
+    ids=["compaction", "deletion first", "rewrite"],
 )
 def test_table_never_joins_files_that_replaced_each_other(listings):
     retrain = PrivateDiskRetrain()
@@ -99,6 +97,22 @@ def test_table_never_joins_files_that_replaced_each_other(listings):
     for listing in listings:
         retrain.advance_time()
         retrain.set_files("s", listing)
+    assert retrain.get_readers() == {path: ["s"] for path in listings[-1]}
+
+
+@pytest.mark.parametrize(
+    "listings",
+    [[STALE | MERGED, MERGED], [STALE | CURRENT, CURRENT | {"s/old-1": "paged:100:d"}, CURRENT]],
+    ids=["copy first", "gradual replacement"],
+)
+def test_files_that_were_listed_beside_their_replacements_are_missing_until_the_next_request(listings):
+    retrain = PrivateDiskRetrain()
+    for listing in (STALE, *listings):
+        retrain.set_files("s", listing)
+        retrain.advance_time()
+    assert retrain.get_readers() == {path: ["s"] * (path in listings[-1]) for path in listings[0]}
+    retrain = PrivateDiskRetrain(retrain.stored, context=LATER_REQUEST)
+    retrain.set_files("s", listings[-1])
     assert retrain.get_readers() == {path: ["s"] for path in listings[-1]}
 
 
@@ -134,18 +148,18 @@ def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_anot
 
 
 def test_growing_copy_of_a_shard_with_an_exact_size_is_planned_as_it_ends():
-    retrain = PrivateDiskRetrain(is_upper_bound=False)
+    retrain = PrivateDiskRetrain(is_upper_bound=False, context=TRUSTING)
     for byte_count in range(10, 70, 10):
         retrain.set_files("s", {"s/0": f"paged:{byte_count}:a"}, is_marked=False)
         assert retrain.get_readers() == {"s/0": ["s"]}
 
 
 @pytest.mark.parametrize("listing_seconds", [TIMING.minor_timeout_seconds + 2, 3 * TIMING.straggler_timeout_seconds])
-def test_slow_listing_of_a_file_that_the_manifest_omits_is_awaited(listing_seconds):
+def test_hashes_verify_a_standby_until_a_slow_listing_shows_a_file_that_the_manifest_omits(listing_seconds):
     retrain = PrivateDiskRetrain(file_fingerprints=CURRENT)
     retrain.connect_worker("s")
     retrain.set_files("standby", CURRENT, is_marked=False)
-    assert retrain.get_readers(listing_seconds) == {"s/new-0": [], "s/new-1": []}
+    assert retrain.get_readers(listing_seconds) == {"s/new-0": ["standby"], "s/new-1": ["standby"]}
     retrain.set_files("s", CURRENT | {"s/late": "paged:100:f"})
     assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []} and "s/late" in retrain.get_error()
 
@@ -160,7 +174,7 @@ def test_standby_supplies_the_manifests_files_once_a_hung_worker_is_stopped():
 
 
 def test_slow_listing_of_a_pools_worker_is_awaited_if_the_manifest_has_no_hashes():
-    retrain = PrivateDiskRetrain(is_upper_bound=False)
+    retrain = PrivateDiskRetrain(is_upper_bound=False, context=TRUSTING)
     retrain.connect_worker("pool-slow")
     retrain.set_files("pool-fast", CURRENT)
     retrain.advance_time(TIMING.straggler_timeout_seconds - 1)

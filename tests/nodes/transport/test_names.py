@@ -1,7 +1,11 @@
 """One process holds a worker's name, whichever paths the processes connect through."""
 
+import time
+from types import SimpleNamespace
+
 import pytest
 
+from detnewton.nodes.transport import dialer
 from detnewton.training.retrain.messages import RejectionReason
 from detnewton.training.scheduler.messages import WorkerProgress
 from testing.waiting import wait_until_async
@@ -55,3 +59,24 @@ async def test_later_process_holds_the_name_until_it_stops(network, caplog, name
     await wait_until_async(lambda: replica.get_routes() == {name: paths[0]})
     assert replica.events[3:5] == [("disconnect", name), ("connect", name)]
     assert len(replica.events) <= 5 + 2 * 2  # Each of its two links may carry such a refusal.
+
+
+@pytest.mark.parametrize("paths", [(None, None), ("r0", "r0"), ("r0", "r1"), (None, "r0"), ("r0", None)])
+async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(network, monkeypatch, paths):
+    replica, name = await network.start_replica(), "shard-0"
+    urls = {relay: network.start_relay(relay, [replica.url])[0] for relay in ("r0", "r1")}
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.send_allocation(build_allocation(name, [0]))
+
+    def start_process(relay):
+        return network.start_scripted_worker(name, [] if relay else [replica.url], [urls[relay]] if relay else [])
+
+    clocks = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9, monotonic=lambda: time.monotonic() - 600)
+    with monkeypatch.context() as patch:  # It started 10 minutes ago, with its wall clock 1 hour ahead.
+        patch.setattr(dialer, "time", clocks)
+        earlier = start_process(paths[0])
+    await wait_until_async(lambda: earlier.allocation)
+    later = start_process(paths[1])
+
+    await wait_until_async(lambda: later.allocation)
+    assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]

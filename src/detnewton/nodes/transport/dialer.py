@@ -16,6 +16,7 @@ from detnewton.concurrency.tasks import run_in_background, run_until_first_exit
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
+    AGE_PARAMETER,
     LAST_RESORT_DELAY_SECONDS,
     LAST_RESORT_PARAMETER,
     MAX_DOWNSTREAM_BYTES,
@@ -61,7 +62,7 @@ class Dialer:
         process_id = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
         self._query = {"worker": identity.name, "site": identity.site, "process": process_id} if identity else {}
         self._peer_worker_count = 0
-        self._last_link_time = time.monotonic()
+        self._start_time = self._last_link_time = time.monotonic()
         self._failure_start_times: dict[str, float] = {}
         self._logged_refusals: dict[str, str | None] = {}
 
@@ -164,6 +165,7 @@ class Dialer:
         digests = list(self._uplink.references)[-_MAX_ANNOUNCED_REFERENCE_COUNT:]
         query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(digests)})
         query |= {LAST_RESORT_PARAMETER: "1"} if is_last_resort else {}
+        query[AGE_PARAMETER] = str(round(1000 * (time.monotonic() - self._start_time)))
         query[MAX_VERSION_PARAMETER] = str(get_supported_versions()[-1])
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):

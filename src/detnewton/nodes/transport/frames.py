@@ -18,6 +18,8 @@ from detnewton.training.retrain.messages import (
 )
 from detnewton.training.scheduler.messages import Allocation
 
+AGE_PARAMETER = "age_ms"
+"""`WorkerJoined.age_seconds`, in whole milliseconds."""
 LAST_RESORT_PARAMETER = "last_resort"
 """In the handshake's query: the worker has no other path, so a relay accepts it even without a link to the leader."""
 LAST_RESORT_DELAY_SECONDS = 2.0
@@ -139,9 +141,11 @@ class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
     worker: str
     site: str
     process_id: str
-    """Unique to the process. Of two processes with one worker name, a hub keeps the one with the larger value."""
+    """Unique to the process. It begins with the process's wall-clock start time."""
     is_standby: bool = False
     """The worker is not subscribed at this relay. The relay repeats the message when that changes."""
+    age_seconds: float | None = None
+    """Since the process started, by monotonic clocks, when the message was sent. Release 0.5.0 omits it."""
 
 
 class WorkerLeft(msgspec.Struct, frozen=True, tag=True):

@@ -15,6 +15,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport import negotiation
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
+    AGE_PARAMETER,
     MAX_ID_SUM_BYTES,
     WORKER_COUNT_HEADER,
     AssignmentCleared,
@@ -468,7 +469,9 @@ class Hub:
         if (version := negotiation.select_version(offered_versions)) is None:
             return await self._refuse_release(request, offered_versions)
         worker, site, process_id = (request.query.get(key, "") for key in ("worker", "site", "process"))
-        join = WorkerJoined(get_bearer_token(request), worker, site, process_id)
+        age = request.query.get(AGE_PARAMETER, "")
+        age_seconds = float(age) / 1000 if age.isdecimal() else None
+        join = WorkerJoined(get_bearer_token(request), worker, site, process_id, age_seconds=age_seconds)
         claims = self._verifier.verify_token(join.token)
         identity = _identify_worker(claims, join)
         is_relay = isinstance(claims, RelayClaims) and not worker and self._upstream is None

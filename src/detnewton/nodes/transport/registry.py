@@ -20,6 +20,7 @@ from detnewton.nodes.transport.frames import (
 )
 from detnewton.training.retrain.messages import Acknowledgement, ListingRequest, Rejection, WorkerIdentity
 
+_START_TIME_TOLERANCE_SECONDS = 1.0
 _MAX_CONNECTIONS_PER_CLIENT = 4
 _MAX_QUEUED_REPLIES_PER_WORKER = 1024
 _SILENCE_REPORT_SECONDS = RELAY_HEARTBEAT.interval_seconds * (RELAY_HEARTBEAT.max_silent_intervals + 1)
@@ -80,11 +81,20 @@ class Connection:
 @dataclass
 class _Process:
     join: WorkerJoined = field(repr=False)
+    start_time: float | None
+    """By this hub's monotonic clock. None without `WorkerJoined.age_seconds`."""
     routes: dict[Connection, ConnectedWorker] = field(default_factory=dict)
     standby_relays: set[Connection] = field(default_factory=set)
     """The routes through relays at which the worker is not subscribed."""
     last_route: Connection | None = None
     """The source of its latest submission."""
+
+    def is_later_than(self, other: "_Process") -> bool:
+        """Hubs could disagree on start times that differ by less than a message's delay, so wall clocks order those."""
+        difference = 0.0 if self.start_time is None or other.start_time is None else self.start_time - other.start_time
+        if abs(difference) > _START_TIME_TOLERANCE_SECONDS:
+            return difference > 0
+        return self.join.process_id > other.join.process_id
 
     def get_subscribed_routes(self) -> list[Connection]:
         return [route for route in self.routes if route.is_subscribed and route not in self.standby_relays]
@@ -128,7 +138,10 @@ class Registry:
         return list(self._processes[worker].routes) if worker in self._processes else []
 
     def get_join_message(self, worker: str) -> WorkerJoined:
-        return msgspec.structs.replace(self._processes[worker].join, is_standby=not self.get_subscribed_routes(worker))
+        process = self._processes[worker]
+        age_seconds = None if process.start_time is None else time.monotonic() - process.start_time
+        is_standby = not process.get_subscribed_routes()
+        return msgspec.structs.replace(process.join, is_standby=is_standby, age_seconds=age_seconds)
 
     def get_subscribed_routes(self, worker: str) -> list[Connection]:
         return self._processes[worker].get_subscribed_routes() if worker in self._processes else []
@@ -191,16 +204,19 @@ class Registry:
         """Return False if the worker was refused, because a process that started later holds its name."""
         name = identity.name
         holder = self._processes.get(name)
+        joining = _Process(join, None if join.age_seconds is None else time.monotonic() - join.age_seconds)
         if holder is not None and holder.join.process_id != join.process_id:
             self._on_conflict(name)
-            if holder.join.process_id > join.process_id:
+            if holder.is_later_than(joining):
                 connection.refuse_process(WorkerReplaced(name, join.process_id))
                 return False
             self.evict_process(WorkerReplaced(name, holder.join.process_id))
         is_first = name not in self._processes
         worker = ConnectedWorker(identity, connection.client if connection.is_relay else None)
         connection.authorized_workers.add(name)
-        process = self._processes.setdefault(name, _Process(join))
+        process = self._processes.setdefault(name, joining)
+        start_times = (item.start_time for item in (process, joining) if item.start_time is not None)
+        process.start_time = min(start_times, default=None)  # A delayed message overstates it.
         process.routes[connection] = worker
         (process.standby_relays.add if join.is_standby else process.standby_relays.discard)(connection)
         if is_first:

@@ -298,9 +298,12 @@ class Leader:
                     await self._attempt_ends.get_next_change().wait()
                 while True:
                     with self._use_driver(retrain) as driver:
-                        with suppress(DetnewtonError):
+                        try:
                             if await wait_for_return(term, driver, retrain):
                                 return True
+                        except DetnewtonError as error:
+                            fields = {"retrain": retrain.id, "reason": str(error)}
+                            logger.warning("cannot probe for returned data", extra=fields)
                         await asyncio.sleep(RETURN_WATCH_SECONDS)  # The cause of the probe's end may pass.
         return False
 
