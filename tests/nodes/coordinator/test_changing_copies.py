@@ -17,6 +17,7 @@ from testing.reference import compute_model_gap
 from testing.shards import build_columns
 from testing.snapshot_files import write_file, write_manifest, write_snapshot
 from testing.waiting import wait_until
+from tests.nodes.coordinator.retrain_checks import wait_for_delay
 
 FILE_COUNT, ROW_COUNT, RETRAIN_COUNT, FAULT_COUNT = 12, 1000, 3, 10
 SEED = int(os.environ.get("DETNEWTON_COPIES_SEED", "0"))
@@ -42,6 +43,9 @@ class Deployment(contextlib.ExitStack):
         options = ["--data", self.directory / "data"] * (self._authority != "agreement")
         options += ["--shard", "part", "--max-shard-rows", FILE_COUNT * ROW_COUNT] * (self._layout == "standby")
         assert run_command("init", self.directory, "--replica", address, *options).returncode == 0
+        if (self._layout, self._authority) == ("pool", "agreement"):
+            config_path, key = self._config[1], "trust_unverified_copies"
+            config_path.write_text(config_path.read_text().replace(f"{key} = false", f"{key} = true"))
         credentials = [["--name", "pool-default", "--worker-name", name] for name in "ab"]
         if self._layout == "standby":
             credentials = [["--name", "part"], ["--name", "standby"]]
@@ -63,6 +67,13 @@ class Deployment(contextlib.ExitStack):
         self._replica.wait()
         self._replica = self._start_node("coordinator", "--name", "replica-0")
         self._wait_for_workers()
+
+    def submit_with_lost_files(self, number):
+        """Return the id of a retrain that waits, because the designated worker lists its marker and only one file."""
+        for name in list(FILES)[1:]:
+            (self.directory / "disk-0/hour" / name).unlink()
+        wait_for_delay(self.client, retrain_id := self.submit_retrain(number), "delete that marker")
+        return retrain_id
 
     def change_copy(self, generator):
         """Without a root or hashes, the designated worker's disk or one of a pool's copies stays valid."""
@@ -88,8 +99,8 @@ class Deployment(contextlib.ExitStack):
         else:
             path.unlink()
 
-    def repair_copies(self):
-        for disk, name in ((disk, name) for disk in range(2) for name in FILES):
+    def repair_copies(self, disks=(0, 1)):
+        for disk, name in ((disk, name) for disk in disks for name in FILES):
             path = self.directory / f"disk-{disk}/hour" / name
             if not path.exists() or path.read_bytes() != (self.directory / "source/hour" / name).read_bytes():
                 write_file(path, FILES[name])
@@ -145,15 +156,32 @@ def test_every_published_model_has_the_authoritys_rows(tmp_path, layout, authori
     assert result.returncode == 0, result.stderr
 
 
-def test_registration_outlasts_its_worker_and_the_leader(tmp_path):
+def test_registration_outlasts_the_leader_but_not_its_request(tmp_path):
     with Deployment(tmp_path, "standby", "agreement") as deployment:
         deployment.start_nodes()
         assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
-        deployment.workers[0].kill()
-        deployment.workers.pop(0).wait()
+        retrain_id = deployment.submit_with_lost_files(1)
         deployment.replace_leader()
-        status = deployment.client.wait_for_retrain(deployment.submit_retrain(1), timeout_seconds=90)
+        (tmp_path / "disk-0/hour/_SUCCESS").unlink()
+        status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
         assert status.state == "published" and deployment.check_model(status.version).coverage == 1
+        deployment.workers[0].kill()
+        wait_for_delay(deployment.client, deployment.submit_retrain(2), "manifest --write")
+
+
+def test_repeated_request_trains_again_only_if_a_designated_worker_lists_other_content(tmp_path):
+    with Deployment(tmp_path, "standby", "agreement") as deployment:
+        deployment.start_nodes()
+
+        def run_retrain():
+            status = deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90)
+            assert status.state == "published", status.reason
+            return status.version
+
+        assert (version := run_retrain()) == run_retrain()
+        for root in ("source", "disk-0"):
+            write_file(tmp_path / root / "hour/part/0.parquet", build_columns(ROW_COUNT, seed=FILE_COUNT))
+        assert deployment.check_model(run_retrain()).version > version
 
 
 def test_changing_copies_of_a_standby_that_is_the_only_reader_are_not_trained_on(tmp_path):
@@ -162,18 +190,18 @@ def test_changing_copies_of_a_standby_that_is_the_only_reader_are_not_trained_on
     with Deployment(tmp_path, "standby", "agreement") as deployment:
         deployment.start_nodes()
         assert deployment.client.wait_for_retrain(deployment.submit_retrain(0), timeout_seconds=90).state == "published"
-        deployment.workers[0].kill()
-        deployment.workers.pop(0).wait()
+        retrain_id = deployment.submit_with_lost_files(1)
         for name in list(FILES)[-2:]:  # Over 10% of the rows, in files that `change_copy` never repairs.
             write_file(tmp_path / "disk-1/hour" / name, FILES[name] | {"x0": -FILES[name]["x0"]})
-        retrain_id = deployment.submit_retrain(1)
+        (tmp_path / "disk-0/hour/_SUCCESS").unlink()
         for index in range(FAULT_COUNT):
             deployment.change_copy(generator)
             if index == FAULT_COUNT // 2:
                 deployment.replace_leader()
             time.sleep(generator.expovariate(20))
         wait_until(lambda: deployment.client.get_retrain(retrain_id).state not in ("pending", "running"))
-        deployment.repair_copies()
+        wait_for_delay(deployment.client, retrain_id, "the copy of worker 'standby' differs")
+        deployment.repair_copies(disks=[1])
         status = deployment.client.wait_for_retrain(retrain_id, timeout_seconds=90)
         assert status.state == "published", status.reason
         deployment.check_model(status.version)
