@@ -14,6 +14,7 @@ containers with equal host names. Both would get one allocation, and the leader 
 | The displaced process exits | systemd restarts it, and it then displaces the other |
 | The process that started later keeps it (chosen) | Every hub picks the same one. A clock that is behind costs only the first option's wait |
 
+The order later changed from wall clocks to [the processes' ages](../bugs/workers/clock-decides-which-process-keeps-name.md).
 The first three were rejected by reasoning, not built. The displaced process keeps retrying and logs an error each time.
 
 ## Progress reports

@@ -12,8 +12,28 @@ pause of 10 s, and a file outside the manifest went unnoticed after a slow listi
 - The designation is in the credential: its name is the shard's, or `credential worker` signed it in. Replicas have only a public key,
   so they cannot tell that a credential is a shard's only one. A configuration key would have added a step to the documented way of adding a shard.
 - After any new registration, each designated worker of the snapshot confirms its own by a later listing. An unconfirmed shard is missing data.
-- While a designated worker is connected and has not listed its disk, no copy of its shard is used. That has no timeout.
-- A new attempt awaits the designated worker before a stored registration stands alone.
+- A registration verifies copies only if its worker has listed the shard since the retrain's request. [The next section](#a-registration-records-its-request) replaced
+  the earlier waits, which the sections after it still describe as they were decided.
+
+## A registration records its request
+
+Attempts, probes, follow-ups and failovers each had their own rule for a stored registration, and eight wrong answers came from them. Now
+`ShardRegistration.confirmed_revision` is compared with the retrain's `request_revision`, and nothing else tells them apart. The [manual](../../docs/manifests.md#registrations) has the rules.
+
+| Choice | Why |
+|---|---|
+| The stored revision is the listing retrain's `request_revision`, not the cluster's revision at the write | Another model's retrain can store a listing that began before a later request arrived |
+| A shard without a valid registration is a placeholder at its upper bound | An unseen correction may have more rows than the registered files |
+| Unconfirmed registrations are stored in a field of their own | They must show later losses, and a leader of release 0.5.0 must not use them |
+| The last listing follows the last round, instead of overlapping it | A round is known to be the last only once it is combined, and a listing in every round would cost each a hung worker's timeout |
+| A lost file is barred to standbys for good once another shard registers new files | Those may have its rows under another hash |
+
+A listing with new content is a correction, even if it also lacks files. A compaction of ten files into two gives the same listing as a partial copy of a compaction
+into three, so only the marker can tell them apart. The reverse order is ambiguous too: an output that is listed beside its inputs, which are then deleted, equals a late
+file followed by a loss. It counts as a loss, which delays a retrain but overstates no coverage.
+
+A worker repeats its last listing of an attempt to a new leader. If a request joins that attempt, and the leader fails before its next round, that listing counts as
+later than the request. The listing before the outcome corrects this, unless the worker also goes down before it has listed again.
 
 ## What could not be deleted
 
