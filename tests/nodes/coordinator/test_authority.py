@@ -73,7 +73,8 @@ def test_larger_copy_does_not_win_over_a_smaller_one(tmp_path):
     paths = write_snapshot(tmp_path / "b", files)
     write_file(paths[0], files["part-0.parquet"], compression="zstd")
     assert paths[0].stat().st_size < (tmp_path / "a/hour/part-0.parquet").stat().st_size
-    with run_deployment(tmp_path, [], [[*POOL, "--data-directory", tmp_path / disk] for disk in "ab"]) as client:
+    worker_options = [[*POOL, "--data-directory", tmp_path / disk] for disk in "ab"]
+    with run_deployment(tmp_path, [], worker_options, trusts_copies=True) as client:
         wait_until(lambda: len(client.get_status().workers) == 2)
         retrain_id = client.submit_retrain("hour", manifest=build_manifest_entries(files))
         wait_for_delay(client, retrain_id, "have different copies")
@@ -91,7 +92,8 @@ def test_sole_stale_copy_in_a_pool_is_rejected_although_the_leader_has_no_data_f
     (entry,) = json.loads((root / "hour/_manifest.json").read_text())["shards"]
     del entry["files"]
     options = ["--data", root] if has_root else []
-    with run_deployment(tmp_path, options, [[*POOL, "--data-directory", tmp_path / "a"]]) as client:
+    worker_options = [[*POOL, "--data-directory", tmp_path / "a"]]
+    with run_deployment(tmp_path, options, worker_options, trusts_copies=not has_root) as client:
         wait_until(lambda: client.get_status().workers)
         retrain_id = client.submit_retrain("hour", manifest=None if has_root else [entry])
         wait_for_delay(client, retrain_id, "differs from the manifest's")
@@ -113,7 +115,7 @@ def test_categories_of_a_stale_copy_do_not_reach_the_encoding(tmp_path, has_root
         manifest.append({"shard": "absent", "row_count": 100, "weight_sum": 100})
     init_options = ["--data", tmp_path / "data"] * has_root
     worker_arguments = "worker", "--config", tmp_path / "deployment.toml", *POOL, "--worker-name", "a"
-    with run_deployment(tmp_path, init_options, []) as client:
+    with run_deployment(tmp_path, init_options, [], trusts_copies=not has_root) as client:
         # After SIGTERM, the worker would finish the retrain within its `notice_seconds`.
         with run_node(*worker_arguments, "--data-directory", tmp_path / "disk", stop_signal=signal.SIGINT):
             wait_until(lambda: client.get_status().workers)

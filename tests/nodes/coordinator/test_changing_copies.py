@@ -12,6 +12,7 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from testing.commands import COMMAND, run_command
+from testing.deployment import trust_unverified_copies
 from testing.processes import run_process
 from testing.reference import compute_model_gap
 from testing.shards import build_columns
@@ -44,8 +45,7 @@ class Deployment(contextlib.ExitStack):
         options += ["--shard", "part", "--max-shard-rows", FILE_COUNT * ROW_COUNT] * (self._layout == "standby")
         assert run_command("init", self.directory, "--replica", address, *options).returncode == 0
         if (self._layout, self._authority) == ("pool", "agreement"):
-            config_path, key = self._config[1], "trust_unverified_copies"
-            config_path.write_text(config_path.read_text().replace(f"{key} = false", f"{key} = true"))
+            trust_unverified_copies(self._config[1])
         credentials = [["--name", "pool-default", "--worker-name", name] for name in "ab"]
         if self._layout == "standby":
             credentials = [["--name", "part"], ["--name", "standby"]]
