@@ -3,7 +3,9 @@
 import gzip
 import json
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pyarrow as pa
@@ -13,6 +15,7 @@ from pyarrow import fs
 from detnewton.cluster.ports import HOST
 from detnewton.datasets.snapshots import find_files, list_snapshots
 from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.stores import locations
 from testing.commands import run_command
 from testing.emulators import run_azure_emulator, run_gcs_emulator
 from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
@@ -131,4 +134,15 @@ def test_immediate_rewrite_to_the_same_size_changes_the_version(bucket):
     for index in range(3):
         bucket.put_object("rewritten/a.csv", b"a,label\n%d,0\n" % index)
         versions.add(find_files(bucket.format_uri("rewritten"))[0].version)
+    assert len(versions) == 3
+
+
+@pytest.mark.parametrize("path", ["skewed", "skewed/a.csv"])
+def test_azure_versions_do_not_depend_on_the_local_clock(monkeypatch, path):
+    monkeypatch.setattr(locations, "time", SimpleNamespace(time=lambda: time.time() + 60, sleep=time.sleep))
+    versions = set()
+    with run_azure_emulator() as bucket:
+        for index in range(3):
+            bucket.put_object("skewed/a.csv", b"a,label\n%d,0\n" % index)
+            versions.add(find_files(bucket.format_uri(path))[0].version)
     assert len(versions) == 3

@@ -1,14 +1,15 @@
 """Partitions without their own marker."""
 
 import os
+import shutil
 
 import pytest
 
 from detnewton.config.coordinator import SnapshotSettings
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.nodes.coordinator.inputs.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError, create_location
-from testing.listings import create_files, get_names, run_listing
+from testing.listings import create_entries, create_files, get_names, run_listing
 
 OLDER, NEWEST = "dt=2027-01-08/hour=08", "dt=2027-01-08/hour=09"
 
@@ -72,4 +73,44 @@ def test_job_commit_waits_for_the_staged_files_of_its_own_partition(root, staged
     with pytest.raises(IncompleteSnapshotError):
         run_listing(config, NEWEST)
     (root / staged_path).unlink()
+    shutil.rmtree(root / "_temporary", ignore_errors=True)
     assert get_names(run_listing(config, NEWEST, window=2)) == [NEWEST, OLDER]
+
+
+@pytest.mark.parametrize("staged_path", [f"_temporary/0/task_1/{NEWEST}/d.parquet", f"{NEWEST}/_temporary/d.parquet"])
+def test_parent_marker_of_another_job_does_not_complete_staged_files(root, staged_path):
+    config = SnapshotSettings(root=str(root), completion="parent-marker")
+    create_files(root, staged_path, "_SUCCESS")
+    assert find_scheduled_name(config) == OLDER
+    with pytest.raises(IncompleteSnapshotError, match="staging directory"):
+        run_listing(config, NEWEST)
+
+
+@pytest.mark.parametrize("staging_name", ["_temporary", ".spark-staging-1"])
+def test_job_commit_waits_until_a_running_hadoop_job_shows_its_partition(root, staging_name):
+    config = SnapshotSettings(root=str(root), completion="job-commit")
+    (root / "_temporary/0/_temporary").mkdir(parents=True)
+    with pytest.raises(IncompleteSnapshotError, match="a _temporary directory above it without any file"):
+        run_listing(config, NEWEST)
+    create_files(root, f"{staging_name}/0/dt=2027-01-08/hour=10/a.parquet")
+    assert get_names(run_listing(config, NEWEST, window=2)) == [NEWEST, OLDER]
+
+
+@pytest.mark.parametrize("trust_listing", [False, True])
+@pytest.mark.parametrize("completion", ["parent-marker", "job-commit"])
+def test_label_marker_needs_its_own_file(root, completion, trust_listing):
+    config = SnapshotSettings(root=str(root), completion=completion, trust_listing=trust_listing)
+    options = {"marker": "_FINAL", "label_marker": "_FINAL", "window": 2}
+    create_files(root, "_FINAL", "_SUCCESS")
+    with pytest.raises(DetnewtonError, match="has no _FINAL file"):
+        run_listing(config, NEWEST, **options)
+    create_files(root, f"{NEWEST}/_FINAL")
+    assert get_names(run_listing(config, NEWEST, **options)) == [NEWEST]
+
+
+@pytest.mark.parametrize("manifest", [(), create_entries("a")])
+def test_label_marker_is_refused_without_a_root(manifest):
+    config = SnapshotSettings(shards=("a",), max_shard_rows=80)
+    assert get_names(run_listing(config, manifest=manifest)) == ["hour-1"]
+    with pytest.raises(InputError, match=r"label_marker='_FINAL' needs snapshots\.root"):
+        run_listing(config, manifest=manifest, marker="_FINAL", label_marker="_FINAL")

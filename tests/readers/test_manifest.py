@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from detnewton.datasets import manifest
 from detnewton.datasets.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, ManifestEntry
@@ -77,3 +78,36 @@ def test_invalid_stored_manifest_is_refused(tmp_path, fields, expected):
     (tmp_path / "_manifest.json").write_text(json.dumps({"format_version": 1, "shards": [ENTRY]} | fields))
     with pytest.raises(InputError, match=expected):
         read_manifest_file(str(tmp_path)).decode_entries(DataSettings())
+
+
+@pytest.mark.parametrize(
+    ("staged_path", "is_refused"),
+    [
+        ("dt=1/hour=2/_temporary/0/task_0/b.parquet", True),
+        ("dt=1/hour=2/region=eu/.b.parquet.inprogress.1", True),
+        ("dt=1/.hive-staging_1/-ext-10000/hour=2/b.parquet", True),
+        (".spark-staging-1/dt=1/hour=2/b.parquet", True),
+        (".spark-staging-1/dt=1/hour=3/b.parquet", False),
+    ],
+)
+def test_snapshot_with_staged_files_and_no_marker_is_refused(tmp_path, staged_path, is_refused):
+    directory = tmp_path / "dt=1/hour=2"
+    for path in directory / "a.parquet", tmp_path / staged_path:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_shard(path, [1])
+    if is_refused:
+        with pytest.raises(InputError, match="is still being written"):
+            build_manifest(str(directory), DataSettings())
+        (directory / "_SUCCESS").touch()
+    assert [entry.shard for entry in build_manifest(str(directory), DataSettings())] == ["a"]
+
+
+def test_snapshot_that_gains_a_file_while_it_is_measured_is_refused(tmp_path, monkeypatch):
+    def count_rows(*_):
+        write_shard(tmp_path / "b.parquet", [1])
+        return 1
+
+    write_shard(tmp_path / "a.parquet", [1])
+    monkeypatch.setattr(manifest, "count_rows", count_rows)
+    with pytest.raises(InputError, match="files were added or removed"):
+        build_manifest(str(tmp_path), DataSettings())

@@ -6,6 +6,8 @@ from contextlib import suppress
 from detnewton.readers.names import is_staging
 from detnewton.readers.stores.data_file import DataFile, FileStore
 
+_HADOOP_STAGING_NAME = "_temporary"
+
 
 def has_parent_marker(store: FileStore, directory: str, snapshot: str, marker: str, files: Iterable[DataFile]) -> bool:
     """Return whether a directory above the snapshot's, up to the root, has a `marker` that is as new as its `files`."""
@@ -23,6 +25,19 @@ def is_staged_in_parent(store: FileStore, directory: str, snapshot: str) -> bool
         if file is None and is_staging(name)
         for path in _iterate_relative_paths(store, f"{parent}/{name}")
     )
+
+
+def has_unidentified_job(store: FileStore, directory: str, snapshot: str) -> bool:
+    """Return whether a Hadoop job runs above the snapshot, and no staged file shows which partition it writes.
+
+    Commit algorithm 2 moves each task's files at once, so between its tasks such a job has only empty directories.
+    """
+    for parent, _ in _iterate_parents(directory, snapshot):
+        names = [name for name, file in store.list_directory(parent).items() if file is None and is_staging(name)]
+        paths = (path for name in names for path in _iterate_relative_paths(store, f"{parent}/{name}"))
+        if _HADOOP_STAGING_NAME in names and not any(paths):
+            return True
+    return False
 
 
 def _iterate_parents(directory: str, snapshot: str) -> Iterator[tuple[str, str]]:

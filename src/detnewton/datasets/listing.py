@@ -5,13 +5,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
+from itertools import takewhile
 from operator import attrgetter
 from urllib.parse import unquote
 
 import xxhash
 from msgspec import structs
 
-from detnewton.datasets.completion import has_parent_marker, is_staged_in_parent
+from detnewton.datasets.completion import has_parent_marker, has_unidentified_job, is_staged_in_parent
 from detnewton.datasets.partitions import NULL_PARTITION_VALUE
 from detnewton.datasets.snapshots import (
     DataFile,
@@ -187,7 +188,10 @@ def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str) 
     if not (files := list(_iterate_visible_files(list_directory, directory))):
         return False
     if location.completion == "parent-marker":
-        return has_parent_marker(store, directory, snapshot, marker, files)
+        if not has_parent_marker(store, directory, snapshot, marker, files):
+            return False
+    elif has_unidentified_job(store, directory, snapshot):
+        return False
     return not (_find_staging_entry(list_directory, directory) or is_staged_in_parent(store, directory, snapshot))
 
 
@@ -210,6 +214,28 @@ def find_staging_path(location: DataLocation, snapshot: str, entries: Iterable[F
             if path := _find_staging_entry(store.list_tree(root), root):
                 return path
     return None
+
+
+def check_not_staged(snapshot_uri: str) -> None:
+    """Raise `InputError` if the directory has no `_SUCCESS` file, and a job has yet to commit files to it."""
+    store, directory = resolve_uri(snapshot_uri)
+    with translate_read_errors(f"directory {directory}"):
+        if store.find_file(directory) or store.find_file(f"{directory}/{SUCCESS_MARKER}"):
+            return
+        if path := _find_staging_entry(store.list_tree(directory), directory):
+            raise InputError(describe_staging(directory, path))
+        # The root is unknown. A job that partitions its output stages it above the directories `KEY=VALUE`.
+        components = list(takewhile(lambda name: "=" in name, reversed(directory.split("/")[1:])))
+        with suppress(PermissionError):  # The credentials may be limited to the snapshot.
+            if components and is_staged_in_parent(store, directory, "/".join(reversed(components))):
+                raise InputError(describe_staging(directory, "files in a staging directory above it"))
+
+
+def describe_staging(snapshot: str, path: str) -> str:
+    return (
+        f"snapshot {snapshot!r} is still being written: it has {path}, and no {SUCCESS_MARKER} file; "
+        "if it is complete, delete the former or write the latter"
+    )
 
 
 def _find_staging_entry(list_directory: Callable[[str], Directory], directory: str) -> str | None:

@@ -15,7 +15,7 @@ from detnewton.datasets.fingerprint import (
     compute_revision,
     hash_file,
 )
-from detnewton.datasets.listing import sum_weights
+from detnewton.datasets.listing import check_not_staged, sum_weights
 from detnewton.datasets.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.errors import InputError
 from detnewton.formats.block_lists import BLOCK_LIST_PATTERN, MAX_SINGLE_BLOCK_BYTES
@@ -86,7 +86,7 @@ class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
 
 
 def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: bool = False) -> list[ManifestEntry]:
-    """Measure every shard. An unreadable one raises an error, because nothing else bounds its size.
+    """Measure every shard. An unreadable or uncommitted one raises an error, because nothing else bounds its size.
 
     With `hashes_files`, each entry is a `StoredManifestEntry`.
     """
@@ -94,6 +94,7 @@ def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: b
     shards = list_shard_files(snapshot_uri)
     if not shards:
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
+    check_not_staged(snapshot_uri)
     thread_count = _choose_thread_count([file for files in shards.values() for file in files])
 
     def build_entry(shard: str) -> ManifestEntry:
@@ -101,7 +102,15 @@ def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: b
             return _build_stored_entry(shard, shards[shard], path, settings)
         return _measure_shard(shard, shards[shard], settings)
 
-    return list(map_in_threads(build_entry, shards, thread_count))
+    entries = list(map_in_threads(build_entry, shards, thread_count))
+    # A job may have committed between the listing and the check of its staging entries, or since.
+    if _list_paths(list_shard_files(snapshot_uri)) != _list_paths(shards):
+        raise InputError(f"{path} is still being written: files were added or removed while it was measured")
+    return entries
+
+
+def _list_paths(shards: dict[str, list[DataFile]]) -> list[str]:
+    return [file.path for files in shards.values() for file in files]
 
 
 def _build_stored_entry(shard: str, files: list[DataFile], directory: str, settings: DataSettings) -> ManifestEntry:

@@ -1,6 +1,7 @@
 """`where` on partition keys, and requests that name their files."""
 
 import json
+import shutil
 from datetime import UTC, date, datetime
 
 import numpy as np
@@ -10,10 +11,13 @@ import pytest
 from deltalake import write_deltalake
 from sklearn.metrics import log_loss
 
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.datasets.manifest import build_manifest, write_manifest
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from testing.commands import run_command
+from testing.listings import describe_shards
 from testing.tables import CLUSTER_OPTIONS, assert_optimum, create_rows, run_retrain, train_model, wait_for_model
 
 
@@ -135,3 +139,27 @@ def test_evaluate_skips_directories(tmp_path):
     train_model(tmp_path / "data", where="device = 1").save(tmp_path / "model.json")
     result = run_command("evaluate", tmp_path / "model.json", tmp_path / "data", "--json")
     assert json.loads(result.stdout)["row_count"] == 6000, result.stderr
+
+
+@pytest.mark.parametrize("hashes_files", [False, True])
+@pytest.mark.parametrize(
+    ("where", "expected"),
+    [
+        ("country = 'DE'", {"country=DE": 1}),
+        ("country = 'US'", {"country=US": None}),
+        ("country <> 'FR'", {"country=DE": 1, "country=US": None}),
+        ("country = 'IT'", {"country=DE": 1}),
+    ],
+)
+def test_a_late_partition_counts_only_if_it_can_match(tmp_path, hashes_files, where, expected):
+    directory = tmp_path / "hour-1"
+    for country in "AT", "DE", "FR", "US":
+        write_file(directory / f"country={country}/a.parquet", 0)
+    write_manifest(
+        str(directory), DataSettings(), build_manifest(str(directory), DataSettings(), hashes_files=hashes_files)
+    )
+    for country in "AT", "US":
+        shutil.rmtree(directory / f"country={country}")
+    (directory / "_SUCCESS").touch()
+    shards = describe_shards(SnapshotSettings(root=str(tmp_path)), where=f"{where} and country <> 'AT'")
+    assert {name: file_count for name, (file_count, *_) in shards.items()} == expected

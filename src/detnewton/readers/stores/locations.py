@@ -20,8 +20,8 @@ from detnewton.readers.stores.data_file import DataFile, Directory, FileStore, b
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 _URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
 _AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
-_AZURE_VERSION_SECONDS = 1.25
-"""The resolution of its modification times, plus the permitted clock skew."""
+_AZURE_VERSION_SECONDS = 1.0
+"""The resolution of its modification times."""
 _BLOCK_BYTES = 8 * 2**20
 _LOCAL_BLOCK_BYTES = 2**20
 """Each stalled read holds one block, and all of them may resume at once."""
@@ -47,7 +47,8 @@ class _ArrowStore(FileStore):
 
     @_translate_arrow_errors()
     def find_file(self, path: str) -> DataFile | None:
-        return self._create_file(self._filesystem.get_file_info(path))
+        self._wait_for_final_versions([entry := self._filesystem.get_file_info(path)])
+        return self._create_file(entry)
 
     def list_directory(self, path: str) -> Directory:
         return self._list_entries(path, is_recursive=False)[path]
@@ -63,10 +64,7 @@ class _ArrowStore(FileStore):
         entries = self._filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True, recursive=is_recursive))
         if not entries and self._filesystem.get_file_info(path).type != fs.FileType.Directory:
             raise FileNotFoundError(f"no object has the prefix {path}/")
-        if self._filesystem.type_name == "abfs":
-            # Azure states whole seconds, so a file's version identifies its content only once that second has passed.
-            newest_seconds = max((entry.mtime_ns or 0 for entry in entries), default=0) / 1e9
-            time.sleep(min(max(newest_seconds + _AZURE_VERSION_SECONDS - time.time(), 0), _AZURE_VERSION_SECONDS))
+        self._wait_for_final_versions(entries)
         return build_tree(path, ((entry.path.rstrip("/"), self._create_file(entry)) for entry in entries))
 
     def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
@@ -75,6 +73,9 @@ class _ArrowStore(FileStore):
             self._check_encoding(source)
             for offset in range(start, stop, block_bytes):
                 yield memoryview(source.read_at(min(block_bytes, stop - offset), offset))
+
+    def _wait_for_final_versions(self, entries: list[fs.FileInfo]) -> None:
+        """Return once no rewrite of one of `entries` can keep its version."""
 
     def _check_encoding(self, source: NativeFile) -> None:
         """Raise `InputError` if the store would send other bytes than the stored ones, whose size it lists."""
@@ -93,6 +94,20 @@ class _ArrowStore(FileStore):
             return None
         time_ns = entry.mtime_ns or 0
         return DataFile(self, entry.path, entry.size, time_ns, get_format(entry.base_name), str(time_ns))
+
+
+class _AzureStore(_ArrowStore):
+    """Its versions are whole seconds of the server's clock, because Arrow lists no ETags."""
+
+    _elapsed_time_ns = 0
+    """A modification time whose second has ended on the server."""
+
+    def _wait_for_final_versions(self, entries: list[fs.FileInfo]) -> None:
+        """The server has stated each time, so its second ends within one more, whatever the local clock says."""
+        newest_time_ns = max((entry.mtime_ns or 0 for entry in entries if entry.is_file), default=0)
+        if newest_time_ns > self._elapsed_time_ns:
+            time.sleep(_AZURE_VERSION_SECONDS)
+            self._elapsed_time_ns = max(self._elapsed_time_ns, newest_time_ns)
 
 
 class _GcsStore(_ArrowStore):
@@ -189,6 +204,8 @@ def _resolve_uri(uri: str) -> tuple[FileStore, str]:
     if isinstance(filesystem, fs.LocalFileSystem):
         return LOCAL_STORE, path.rstrip("/")
     if (key := urlsplit(uri)._replace(path="")) not in _arrow_stores:
-        is_gcs = filesystem.type_name == "gcs"
-        _arrow_stores.setdefault(key, _GcsStore(filesystem, key) if is_gcs else _ArrowStore(filesystem))
+        if filesystem.type_name == "gcs":
+            _arrow_stores.setdefault(key, _GcsStore(filesystem, key))
+        else:
+            _arrow_stores.setdefault(key, (_AzureStore if filesystem.type_name == "abfs" else _ArrowStore)(filesystem))
     return _arrow_stores[key], path.rstrip("/")

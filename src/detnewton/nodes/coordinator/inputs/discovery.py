@@ -8,17 +8,29 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.pattern_derivation import derive_pattern, has_time_label
 from detnewton.formats.snapshot_pattern import get_time_scale, matches_pattern
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_child_paths, mask_numbers, sort_by_numbers
-from detnewton.nodes.coordinator.inputs.table_window import PartitionCompletion, iterate_partitions
+from detnewton.nodes.coordinator.inputs.table_window import (
+    PartitionCompletion,
+    has_partition_marker,
+    iterate_partitions,
+)
 
 
 def find_newest_snapshot(
-    location: DataLocation, marker: str, pattern: str, above: int | None, excluded_names: Container[str] = ()
+    location: DataLocation,
+    marker: str,
+    pattern: str,
+    above: int | None,
+    excluded_names: Container[str] = (),
+    *,
+    is_label_marker: bool = False,
 ) -> tuple[str, int] | None:
     """Return the name and logical time of the newest snapshot that has `marker`, if that time exceeds `above`."""
     log = open_table_log(location.root)
     completion = PartitionCompletion(log, location, pattern, marker) if log else None
 
     def is_complete(name: str) -> bool:
+        if log and is_label_marker and not has_partition_marker(log, location, name, marker):
+            return False
         return completion.is_complete(name) if completion else has_marker(location, name, marker)
 
     for name, logical_time in iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern):

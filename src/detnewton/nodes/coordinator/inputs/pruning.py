@@ -19,11 +19,12 @@ from detnewton.readers.tables import open_stored_table
 def prune_snapshot(location: DataLocation, snapshot: Snapshot, settings: DataSettings) -> Snapshot:
     """The catalog keeps the digests of the whole listing, with which the workers compare their own."""
     catalog = snapshot.catalog
-    if not (settings.row_filter and catalog.is_listed):
+    if not (settings.row_filter and (listed_entries := _list_entries(catalog.shards))):
         return snapshot
     if (shards := _select_shards(snapshot, settings, set())) == catalog.shards:
         return snapshot
-    if (entry := _list_entries(shards)[0]).metadata is None:  # A stored column overrides a directory's key.
+    entry = (_list_entries(shards) or listed_entries)[0]
+    if entry.metadata is None:  # A stored column overrides a directory's key.
         try:
             with translate_read_errors(f"file {entry.path}"):
                 table = open_stored_table(locate_file(location, catalog.snapshot, entry), settings)
@@ -62,4 +63,6 @@ def _select_shards(snapshot: Snapshot, settings: DataSettings, stored_names: set
     for shard in catalog.shards:
         if files := tuple(entry for entry in shard.files or () if can_match_file(entry, shard)):
             shards.append(replace(shard, files=files))
-    return shards or catalog.shards[:1]
+        elif not shard.files and can_match_directory(f"{catalog.snapshot}/{shard.shard}"):
+            shards.append(shard)  # It is late, or on a worker's own disk.
+    return shards or [shard for shard in catalog.shards if shard.files][:1]

@@ -16,6 +16,7 @@ from detnewton.datasets.listing import (
     DataLocation,
     compute_change_digest,
     compute_site_digests,
+    describe_staging,
     find_staging_path,
     has_marker,
     list_snapshot_files,
@@ -31,7 +32,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.fingerprints import SHARD_PREFIX
-from detnewton.formats.settings import DataSettings, ManifestEntry
+from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
 from detnewton.readers.errors import DataUnavailableError
@@ -41,8 +42,10 @@ COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
 _COMPLETION_ADVICE = '. If one job writes each snapshot, set snapshots.completion to "parent-marker" or "job-commit"'
 _PENDING_CAUSES = {
-    "parent-marker": "no data file, or no marker in a directory above it that is as new as its files",
-    "job-commit": "no data file, or more of them in a staging directory in it or above it",
+    "parent-marker": "no data file, more of them in a staging directory, or no marker in a directory above it that "
+    "is as new as its files",
+    "job-commit": "no data file, more of them in a staging directory in it or above it, or a _temporary directory "
+    "above it without any file, whose job may still write this snapshot",
 }
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
@@ -86,6 +89,18 @@ def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
     for identity in identities:
         digest.update(identity)
     return digest.hexdigest()[:32]
+
+
+def apply_label_marker(config: SnapshotSettings, settings: TrainingSettings) -> SnapshotSettings:
+    """Return `config` for a model of `settings`. No commit shows that labels are final, so only that file does."""
+    if not settings.label_marker:
+        return config
+    if not config.has_root:
+        raise InputError(
+            f"label_marker={settings.label_marker!r} needs snapshots.root or snapshots.site_roots, in which to find "
+            "that file; without either, omit label_marker and submit the retrain once its labels are final"
+        )
+    return replace(config, completion="marker")
 
 
 def create_location(
@@ -183,7 +198,7 @@ class SnapshotInspector:
         is_directory = all(entry.path for entry in files.entries)
         staging_path = find_staging_path(self.location, name, files.entries)
         if staging_path and not self.has_marker(name):
-            raise InputError(_describe_staging(name, staging_path))
+            raise InputError(describe_staging(name, staging_path))
         manifest_files = self._read_manifest_files(name) if is_directory else {}
         manifest = _decode_manifests(manifest_files, None)
         shards = self._build_expectations(files.entries, manifest)
@@ -247,7 +262,7 @@ class SnapshotInspector:
         config, problem = self._config, f"snapshot {name!r} has no {SUCCESS_MARKER} file yet"
         if not (config.require_marker or config.shards or is_sent) and config.completion == "marker":
             if staging_path := find_staging_path(self.location, name, files.entries):
-                raise IncompleteSnapshotError(_describe_staging(name, staging_path))
+                raise IncompleteSnapshotError(describe_staging(name, staging_path))
             if not manifest:
                 _check_numbered_files(name, files.entries)
             has_predecessor = self._compare_with_predecessors(name, files, manifest)
@@ -428,13 +443,6 @@ def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
                 f"snapshot {name!r} has {len(present)} of the {expected_count} files that the names beginning with "
                 f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
             )
-
-
-def _describe_staging(name: str, path: str) -> str:
-    return (
-        f"snapshot {name!r} is still being written: it has {path}, and no {SUCCESS_MARKER} file; "
-        "if it is complete, delete the former or write the latter"
-    )
 
 
 def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:

@@ -29,6 +29,7 @@ from detnewton.nodes.coordinator.inputs.snapshots import (
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
+    apply_label_marker,
 )
 from detnewton.nodes.coordinator.inputs.table_window import (
     PartitionCompletion,
@@ -88,7 +89,7 @@ def list_window(
     A table's older partitions take their spelling from the model's `recorded_names`.
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
-    window_size = spec.settings.window
+    config, window_size = apply_label_marker(config, spec.settings), spec.settings.window
     if window_size > 1 and not config.has_root:
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
     cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Container
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.inputs.discovery import discover_pattern, find_newest_snapshot
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
-from detnewton.nodes.coordinator.inputs.snapshots import create_location
+from detnewton.nodes.coordinator.inputs.snapshots import apply_label_marker, create_location
 from detnewton.nodes.coordinator.inputs.storage_timeout import StorageTimeout
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm
 
@@ -56,7 +57,17 @@ class ScheduleRunner:
 
     @property
     def _location(self) -> DataLocation:
-        return create_location(self._term.config.snapshots, suspended_sites=self._term.state.suspended_sites)
+        config = apply_label_marker(self._term.config.snapshots, self._term.config.get_training(self._model_name))
+        return create_location(config, suspended_sites=self._term.state.suspended_sites)
+
+    def _find_newest_snapshot(
+        self, marker: str, pattern: str, above: int | None = None, excluded_names: Container[str] = ()
+    ) -> tuple[str, int] | None:
+        """This blocks."""
+        is_label_marker = bool(self._term.config.get_training(self._model_name).label_marker)
+        return find_newest_snapshot(
+            self._location, marker, pattern, above, excluded_names, is_label_marker=is_label_marker
+        )
 
     async def run(self) -> None:
         """Runs until it is cancelled."""
@@ -115,10 +126,10 @@ class ScheduleRunner:
 
         def search_root() -> Discovery | None:
             """A series that was not declared is followed for as long as the root has a snapshot of it."""
-            if pattern and (newest := find_newest_snapshot(self._location, settings.marker, pattern, None)):
+            if pattern and (newest := self._find_newest_snapshot(settings.marker, pattern)):
                 return Discovery(newest[0], pattern, now)
             other = None if settings.snapshot_pattern else discover_pattern(self._location, settings.marker)
-            newest = find_newest_snapshot(self._location, settings.marker, other, None) if other else None
+            newest = self._find_newest_snapshot(settings.marker, other) if other else None
             return Discovery(newest[0], other, now) if other and newest else None
 
         self._term.searching_models.add(self._model_name)
@@ -134,7 +145,7 @@ class ScheduleRunner:
         model = state.get_model(self._model_name)
         assert model.publication and model.publication.snapshot.time
         above = model.publication.snapshot.time.value
-        search = partial(find_newest_snapshot, self._location, settings.marker, newest.pattern, above, model.snapshots)
+        search = partial(self._find_newest_snapshot, settings.marker, newest.pattern, above, model.snapshots)
         if hidden := await self._search_timeout.run_call(search, settings.interval_seconds):
             raise DetnewtonError(
                 f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
