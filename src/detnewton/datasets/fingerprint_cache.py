@@ -17,7 +17,8 @@ _MAX_HUNG_COUNT = 256
 """Each hung read occupies a thread and a buffer. With this many, the queued files are reported as stalled too."""
 _RETRY_SECONDS = 1.0
 _RETRY_COST_FACTOR = 10
-"""Reading an unreadable file again takes at most a tenth of the time."""
+"""Reading an unreadable file again takes at most a tenth of the time, unless that needs a pause above this limit."""
+_MAX_RETRY_SECONDS = 10.0
 _RETAINED_COUNT = 2**16
 """Beyond the polled requests, for the retrains of other models."""
 
@@ -191,7 +192,8 @@ class FingerprintCache:
                 del self._jobs[request]
                 if not result.fingerprint:
                     now = time.monotonic()
-                    self._retry_times[request] = now + max(_RETRY_SECONDS, _RETRY_COST_FACTOR * (now - start_time))
+                    pause_seconds = max(_RETRY_SECONDS, _RETRY_COST_FACTOR * (now - start_time))
+                    self._retry_times[request] = now + min(pause_seconds, _MAX_RETRY_SECONDS)
             while len(self._results) > len(self._polled_requests) + _RETAINED_COUNT:
                 self._retry_times.pop(expired := self._results.popitem(last=False)[0], None)
                 self._mismatches.pop(expired.files[0], None)

@@ -87,6 +87,17 @@ def test_workers_of_one_shard_name_count_once_unless_their_sites_have_other_file
     assert len(Leader.list_reachable_workers(leader)) == expected_count
 
 
+def test_standby_does_not_hide_an_unreachable_designated_worker():
+    def build_reachability(*names):
+        replica = Mock(_config=SimpleNamespace(snapshots=SnapshotSettings()))
+        replica.hub.get_workers.return_value = [SimpleNamespace(identity=WorkerIdentity(n, "east", "s")) for n in names]
+        return Reachability(Leader.list_reachable_workers(replica))
+
+    leader, complete = build_leader(state=RetrainState.DELAYED, coverage=0.5), build_reachability("s", "standby")
+    assert find_successor_name("a", leader, {"a": build_reachability("standby"), "b": complete}) == "b"
+    assert find_successor_name("a", leader, {"a": build_reachability("s"), "b": complete}) is None
+
+
 async def test_terms_grow_while_the_handover_fails_and_are_short_again_later(monkeypatch):
     assert await list_resignations(monkeypatch, 0.92, [3] * 25 + [2] * 75 + [3] * 3) == [3, 9, 21, 103]
 

@@ -1,5 +1,6 @@
 """A worker's side of one assignment: which parts it evaluates, and what it sends. No I/O; time is an argument."""
 
+import itertools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -40,6 +41,7 @@ _MIN_BYTES_PER_SECOND = 200_000
 """A part is repeated only after it could have been delivered at this rate, so that repeats cause no congestion."""
 _PATH_REASONS = (RejectionReason.NOT_LEADER, RejectionReason.UNAUTHORIZED, RejectionReason.OVERLAPPING_SUM)
 """Another path may accept a part that is rejected for one of these."""
+_SEQUENCE_NUMBERS = itertools.count(1)
 
 Attempt = tuple[int, int]
 """`Task.index` and `Task.attempt`."""
@@ -274,7 +276,8 @@ class Session:
         self._memory.file_inventory_digests = {name: item.digest for name, item in file_inventories.items()}
         items = [item.digest if known.get(name) == item.digest else item for name, item in file_inventories.items()]
         keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
-        self._send_message(replace(inventory, file_inventories=items, cached_keys=keys), False)
+        message = replace(inventory, file_inventories=items, cached_keys=keys, sequence_number=next(_SEQUENCE_NUMBERS))
+        self._send_message(message, False)
         digests = self._memory.fingerprint_digests.items()
         self._memory.fingerprint_digests = {
             name: value for name, value in digests if name in known and name in file_inventories
@@ -290,7 +293,7 @@ class Session:
         known.update((snapshot, item.digest) for snapshot, item in items.items())
         if items:
             report = FingerprintReport(retrain_id=self.assignment.retrain_id, worker=self._worker, snapshots=items)
-            self._send_message(report, False)
+            self._send_message(replace(report, sequence_number=next(_SEQUENCE_NUMBERS)), False)
 
     def _list_tasks(self, allocation: Allocation, request: RoundRequest) -> dict[Attempt, Task]:
         """A task whose split is unknown waits for the allocation that follows the inventory."""

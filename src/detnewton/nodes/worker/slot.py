@@ -35,12 +35,20 @@ from detnewton.training.scheduler.messages import Inventory
 logger = logging.getLogger(__name__)
 
 _LISTING_PAUSE_FACTOR = 20
-"""Listing again takes at most a twentieth of the time."""
+"""Listing again takes at most a twentieth of the time, unless that needs a pause above the following limits."""
+_MAX_PAUSE_SECONDS = 30.0
+_MAX_INCOMPLETE_PAUSE_SECONDS = 5.0
+"""While the leader may be waiting for files or fingerprints. The duration of a failure is that of its timeout."""
 _COMPLETE_LISTING_SECONDS = 5.0
 _FINGERPRINT_POLL_SECONDS = 1.0
 """While files are being hashed or cannot be read, the fingerprints so far are reported at this interval."""
 _MAX_OTHER_SPLIT_COUNT = 4096
 """That are not cached for this window. Another retrain may find them cached."""
+
+
+def _compute_pause(start_time: float, is_complete: bool) -> float:
+    max_seconds = _MAX_PAUSE_SECONDS if is_complete else _MAX_INCOMPLETE_PAUSE_SECONDS
+    return min(_LISTING_PAUSE_FACTOR * (time.monotonic() - start_time), max_seconds)
 
 
 class SharedResources(NamedTuple):
@@ -189,7 +197,7 @@ class WorkerSlot:
             listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing, host.has_failures)
             if session is not self._session:
                 return
-            pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
+            pause_seconds = _compute_pause(start_time, listing.is_complete and not listing.find_error())
             if (error := listing.find_error()) and str(error) != str(host.listing.find_error()):
                 logger.warning("cannot list the snapshot: %s", describe_error(error))
             host.listing = listing
@@ -242,7 +250,7 @@ class WorkerSlot:
                 snapshots,
                 host.list_preloading_files(),
             )
-            pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
+            pause_seconds = _compute_pause(start_time, is_complete)
             timeout_seconds = None if is_complete else max(_FINGERPRINT_POLL_SECONDS, pause_seconds)
             if session is self._session and listing is host.listing:
                 session.add_fingerprints(reports)

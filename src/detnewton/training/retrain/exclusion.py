@@ -22,6 +22,8 @@ _MINOR_SHARE = 0.02
 """More of a site's data than this may be unusual, and is awaited for longer."""
 _RESUMED_SILENCE_SECONDS = 10.0
 """After a yield, a split must be silent again for this long before its earlier silence counts. A turn is longer."""
+_RESTART_LOOP_COUNT = 3
+"""A split that has lost its readers this often, without an answer, counts as silent since the first time."""
 _WHOLE_SNAPSHOT = "/"
 """In `SilenceTimes`, the name for a time of `IncompleteSnapshotTimer`. No path or shard has it."""
 
@@ -63,6 +65,8 @@ class ExclusionPolicy:
         self._readmitted_splits: set[int] = set()
         self._unavailable_since, self._silent_since = np.full((2, len(self._table)), math.inf)
         self._earlier_silent_since = np.full(len(self._table), math.inf)
+        self._loss_counts, self._first_loss_times = np.zeros(len(self._table), int), np.zeros(len(self._table))
+        """By split, since its last answer: the times that it has become unavailable, and when it first did."""
         self._snapshot_timer = IncompleteSnapshotTimer(
             scheduler, timing.straggler_timeout_seconds, _RESUMED_SILENCE_SECONDS
         )
@@ -115,6 +119,7 @@ class ExclusionPolicy:
     def exclude_unavailable(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
         is_unavailable = statuses == SplitStatus.UNAVAILABLE
         is_lost, had_shortage = is_unavailable | ~self.find_included(), self.shortage_time < math.inf
+        self._count_losses(statuses, now)
         if not is_lost.any():
             self._unavailable_since[:] = self.shortage_time = math.inf
             self._snapshot_timer.reset_times(is_round_complete=bool((statuses == SplitStatus.COVERED).all()))
@@ -134,7 +139,7 @@ class ExclusionPolicy:
             self._snapshot_timer.reset_times(is_round_complete=bool((statuses == SplitStatus.COVERED).all()))
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
-        self.lost_splits = set()
+        self.lost_splits, self._loss_counts[:] = set(), 0
         is_due[self._readers.list_awaited_splits()] = False
         newest, *older = np.split(is_due, self._table.offsets[1:-1])
         causes = self._snapshot_timer.find_expired_snapshots(self._expand_mask(is_lost), coverage, now) if older else {}
@@ -148,6 +153,13 @@ class ExclusionPolicy:
         if causes and not newest.all():
             name, cause = next(iter(causes.items()))
             raise InvalidDataError(f"snapshot {name!r}: {cause}", {}, causes)
+
+    def _count_losses(self, statuses: np.ndarray, now: float) -> None:
+        is_new_loss = (statuses == SplitStatus.UNAVAILABLE) & (self._unavailable_since == math.inf)
+        is_new_loss[list(self._readers.failures)] = False
+        self._first_loss_times[is_new_loss & (self._loss_counts == 0)] = now
+        self._loss_counts[is_new_loss] += 1
+        self._loss_counts[statuses == SplitStatus.COVERED] = 0
 
     def _find_closed_site(self, age: int, is_due: np.ndarray) -> str | None:
         """Return a site that the newest snapshot lacks, and whose splits of snapshot `age` are all in `is_due`.
@@ -168,10 +180,13 @@ class ExclusionPolicy:
     def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
         clock, is_silent = self._scheduler.clock, statuses == SplitStatus.SILENT
         self._earlier_silent_since[statuses == SplitStatus.COVERED] = math.inf
+        is_looping = (statuses == SplitStatus.UNAVAILABLE) & (self._loss_counts >= _RESTART_LOOP_COUNT)
+        is_silent |= is_looping
         if not is_silent.any():
             self._silent_since[:] = math.inf
             return
         since = np.minimum(self._silent_since, max(now - clock.timeout, clock.start_time))
+        since[is_looping] = np.minimum(since, self._first_loss_times)[is_looping]
         self._silent_since = np.where(is_silent, since, math.inf)
         is_due = now >= self._silent_since + self._timing.straggler_timeout_seconds
         is_silent_again = now >= self._silent_since + _RESUMED_SILENCE_SECONDS

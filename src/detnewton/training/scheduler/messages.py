@@ -56,6 +56,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     error: str = ""
     """Why it could not list its files, or read any schema."""
     is_input_error: bool = False
+    sequence_number: int = 0
+    """It rises with each that a process sends, since two paths may reorder them. 0 from release 0.5.0 or its relays."""
 
 
 class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -89,6 +91,8 @@ class FingerprintReport(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     retrain_id: str
     worker: str
     snapshots: dict[str, SnapshotFingerprints]
+    sequence_number: int = 0
+    """As in `Inventory`."""
 
 
 class TaskRole(enum.IntEnum):

@@ -157,10 +157,14 @@ class Leader:
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def list_reachable_workers(self) -> frozenset[int]:
-        """Return a hash for each. A shard's workers share one, unless each site has its own files."""
+        """Return a hash for each. A shard's workers share one, unless each site has its own files.
+
+        A designated worker has a second one, because no standby can register its files.
+        """
         has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
-        identities = (worker.identity for worker in self.hub.get_workers())
-        keys = ((item.site if has_site_files else "", item.shard) if item.shard else item for item in identities)
+        identities = [worker.identity for worker in self.hub.get_workers()]
+        keys = [(item.site if has_site_files else "", item.shard) if item.shard else item for item in identities]
+        keys += [item for item in identities if item.is_designated]
         return frozenset(zlib.crc32(encode_value(key)) for key in keys)
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:

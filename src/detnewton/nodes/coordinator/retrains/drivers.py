@@ -29,6 +29,8 @@ class Drivers:
         )
         self._drivers: dict[str, MachineDriver] = {}
         """By slot."""
+        self._sequence_numbers: dict[str, dict[tuple[str, type], int]] = {}
+        """By slot, then by connected worker and message type: the highest `sequence_number` that has arrived."""
         hub.on_transfer = self._record_transfer
         self.reset()
 
@@ -42,9 +44,11 @@ class Drivers:
         slot = next(name for index in itertools.count() if (name := f"{model}/{index}") not in self._drivers)
         planner = self._planners.setdefault(slot, Planner(slot, self._memory_limits, self._placement))
         self._drivers[slot] = self._create_driver(planner, priority=priority)
+        self._sequence_numbers[slot] = {}
         try:
             yield self._drivers[slot]
         finally:
+            del self._sequence_numbers[slot]
             self._drivers.pop(slot).close()
 
     def connect_worker(self, identity: WorkerIdentity) -> None:
@@ -54,6 +58,8 @@ class Drivers:
     def disconnect_worker(self, identity: WorkerIdentity) -> None:
         if identity.shard is None and self._planners:
             self._memory_limits.record_departure(identity.name)
+        for numbers, message_type in itertools.product(self._sequence_numbers.values(), (Inventory, FingerprintReport)):
+            numbers.pop((identity.name, message_type), None)
         for driver in self._drivers.values():
             driver.add_event(lambda members, _: members.disconnect_worker(identity.name))
 
@@ -68,8 +74,15 @@ class Drivers:
     def deliver_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission) -> bool:
         """Return False if its retrain is not running."""
         retrain_id, is_delivered = get_retrain_id(message), False
-        for driver in self._drivers.values():
+        for slot, driver in self._drivers.items():
             if driver.machine and driver.machine.assignment.retrain_id == retrain_id:
-                driver.add_event(lambda members, now: members.handle_message(message, now))
                 is_delivered = True
+                if not isinstance(message, Inventory | FingerprintReport) or self._admit_in_order(slot, message):
+                    driver.add_event(lambda members, now: members.handle_message(message, now))
         return is_delivered
+
+    def _admit_in_order(self, slot: str, message: Inventory | FingerprintReport) -> bool:
+        """Return False if a later message of its worker and type has arrived over another path."""
+        numbers, key = self._sequence_numbers[slot], (message.worker, type(message))
+        numbers[key] = max(numbers.get(key, 0), message.sequence_number)
+        return message.sequence_number in (0, numbers[key])
