@@ -191,6 +191,32 @@ def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, t
     run_audit(restored.state_directory)
 
 
+@pytest.mark.parametrize("later_step", ["none", "candidate"])
+def test_lost_deletion_entry_does_not_restore_an_unpublished_model(start_cluster, tmp_path, later_step):
+    data_directory = write_snapshots(tmp_path / "data", 1)
+    original = start_cluster(data_directory, replica_count=1)
+    client, index = original.client, VersionIndex(original.state_directory / "replicas/replica-0")
+    for name in ("kept", "deleted"):
+        client.wait_for_retrain(client.submit_retrain("hour-0", model=name, max_rounds=2))
+    client.delete_model("deleted")
+    if later_step == "candidate":
+        client.wait_for_retrain(client.submit_retrain("hour-0", model="deleted", publish=False))
+    original.stop()
+    versions = range(1, index.read_state().version + 1)
+    [deletion_version] = [version for version in versions if index.read_entry(version).entry.is_removal]
+    flip_byte(index.get_entry_path(deletion_version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", versions.stop]
+    assert run_command("restore", tmp_path / "backup", *target).returncode == 0
+
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    for name, expected_status in [("kept", 200), ("deleted", 404)]:
+        url = f"{restored.urls[0]}/v1/models/latest?model={name}"
+        assert send_request(url, restored.reader_token)[0] == expected_status
+    restored.stop()
+    run_audit(restored.state_directory)
+
+
 async def test_pruned_version_does_not_replace_a_lost_publication(start_replicas, tmp_path):
     (replica,) = await start_replicas(1)
     for content, name in [(b"pruned", "default"), (b"lost", "default"), (b"intact", "other")]:

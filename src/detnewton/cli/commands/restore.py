@@ -3,10 +3,14 @@
 import argparse
 from collections.abc import Mapping
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from detnewton.cli.commands.backup import add_skip_damaged_option
 from detnewton.cli.options import add_json_option, parse_count
 from detnewton.cli.output import print_result
+
+if TYPE_CHECKING:
+    from detnewton.storage.log.entry import ModelState
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
@@ -26,10 +30,21 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(run=restore_replica)
 
 
-def _list_published_models(documents: Mapping[str, bytes]) -> set[str]:
+def _list_deleted_models(documents: Mapping[str, bytes], models: Mapping[str, "ModelState"]) -> set[str]:
+    """Return the names in `models` whose channels the control state in `documents` does not account for."""
     from detnewton.control.documents import StateDecoder
 
-    return {name for name, model in StateDecoder().decode_state(documents).models.items() if model.publication}
+    control, deleted_names = StateDecoder().decode_state(documents), set()
+    for name, state in models.items():
+        if control.get_model(name).publication:
+            continue
+        retrains = [retrain for retrain in control.retrains.values() if retrain.request.model == name]
+        attempts = [attempt for retrain in retrains for attempt in (retrain.attempt, retrain.result) if attempt]
+        round_versions = {item.version for attempt in attempts for item in attempt.rounds}
+        is_recreated = name in control.deletion_revisions and state.latest_version not in {0, *round_versions}
+        if state.published_version or is_recreated or not (retrains or name in control.models):
+            deleted_names.add(name)
+    return deleted_names
 
 
 def restore_replica(arguments: argparse.Namespace) -> None:
@@ -40,7 +55,7 @@ def restore_replica(arguments: argparse.Namespace) -> None:
         arguments.data_directory,
         arguments.minimum_version,
         skips_damaged=arguments.skip_damaged,
-        list_published_models=_list_published_models,
+        list_deleted_models=_list_deleted_models,
     )
     text = f"restored versions up to {report.version} in {arguments.data_directory}"
     print_result(report, "\n".join([text, *report.omissions]), as_json=arguments.json)

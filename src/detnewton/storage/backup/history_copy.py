@@ -79,7 +79,7 @@ class HistoryCopy:
         """Whether a lost version, of this copy or an earlier one, may have replaced one of the published models."""
         self.pruned_model_names: set[str] = set()
         """The models whose last intact publication has been pruned, because a lost one had replaced it."""
-        self._lost_versions: list[int] = []
+        self.lost_versions: list[int] = []
         self._has_skipped_entry = False
         self._sources = list(sources)
         self._target = target
@@ -111,11 +111,11 @@ class HistoryCopy:
         append_in_batches(self._target, map(self._copy_version, salvage_chain(self._iterate_entries())))
         newest = self._target.read_resolved_entry(self._target.state.version).entry
         omissions = []
-        lost_version = max(self._lost_versions, default=0)
+        lost_version = max(self.lost_versions, default=0)
         self.may_lack_publication = any(0 < state.published_version < lost_version for state in newest.models.values())
         if self._has_skipped_entry or self.may_lack_publication:
             omissions.append(
-                f"the entries of these versions are lost: {', '.join(map(str, self._lost_versions))}. "
+                f"the entries of these versions are lost: {', '.join(map(str, self.lost_versions))}. "
                 "Each model is as its other entries left it, so check which one is published"
             )
         self._target.expire_records(max(self._expired_version, self._damaged_version))
@@ -248,7 +248,7 @@ class HistoryCopy:
     def _copy_version(self, encoded: EncodedEntry) -> EncodedEntry:
         version = encoded.entry.version
         if encoded.entry.is_lost:
-            self._lost_versions.append(version)
+            self.lost_versions.append(version)
         if version > self._expired_version and not self._copy_blobs(encoded.entry):
             self._expired_version = version
         return encoded

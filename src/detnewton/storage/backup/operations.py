@@ -18,6 +18,7 @@ from detnewton.storage.log.documents import find_heads, get_blob_content
 from detnewton.storage.log.entry import (
     EncodedEntry,
     Entry,
+    ModelState,
     build_placeholder_entry,
     build_removal_entry,
     build_republish_entry,
@@ -30,6 +31,8 @@ _STALE_SOURCE_HINT = (
     "start the replicas and back up a ready one, or back up a directory that contains the data directories of all "
     "stopped replicas. To accept the loss of later changes, pass --allow-stale"
 )
+DeletionCheck = Callable[[Mapping[str, bytes], Mapping[str, ModelState]], Set[str]]
+"""Given the control state's documents and models' states by name, it returns the names that a deletion has ended."""
 
 
 class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -70,7 +73,7 @@ def restore_backup(
     minimum_version: int,
     *,
     skips_damaged: bool = False,
-    list_published_models: Callable[[Mapping[str, bytes]], Set[str]] | None = None,
+    list_deleted_models: DeletionCheck | None = None,
 ) -> BackupReport:
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
@@ -79,7 +82,7 @@ def restore_backup(
     because readers may have seen that number in the history of an earlier restore.
     The head, with its new `cluster_id`, is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
-    `list_published_models` decodes the control state's documents. A lost version may have deleted any other model.
+    `list_deleted_models` gets the models that a lost version may have deleted.
     """
     sources = _open_sources(backup_directory, skips_damaged)
     newest_version = max(source.state.version for source in sources)
@@ -91,10 +94,8 @@ def restore_backup(
     with _create_history(data_directory) as target:
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
-        if copy.may_lack_publication:
-            documents = _read_documents(target)
-            published_names = list_published_models(documents) if list_published_models and documents else None
-            _remove_withdrawn_models(target, copy.pruned_model_names, published_names)
+        if copy.lost_versions:
+            _remove_withdrawn_models(target, copy, list_deleted_models)
         if minimum_version and not target.state.version:
             target.append_entries([_build_initial_placeholder()])
         if target.state.version:
@@ -148,14 +149,25 @@ def _read_documents(index: VersionIndex) -> dict[str, bytes]:
     return {name: get_blob_content(index.blobs.read_blob(digest)) for name, digest in digests.items()}
 
 
-def _remove_withdrawn_models(target: VersionIndex, pruned_names: Set[str], published_names: Set[str] | None) -> None:
-    """`published_names` are those of the control state, or None if that is unknown."""
-    parent = target.read_resolved_entry(target.state.version)
-    for name, state in sorted(parent.entry.models.items()):
-        is_deleted = state.published_version and published_names is not None and name not in published_names
-        if is_deleted or name in pruned_names:
-            parent = build_removal_entry(name, parent, parent.entry.committed_at)
-            target.append_entries([parent])
+def _find_oldest_version(state: ModelState) -> int:
+    """Return the lowest version of a channel or a checkpoint in `state`, or 0 if it has none."""
+    checkpoints = filter(None, (state.checkpoint, state.candidate_checkpoint))
+    versions = {state.latest_version, state.published_version, *(item.version for item in checkpoints)}
+    return min(versions - {0}, default=0)
+
+
+def _remove_withdrawn_models(
+    target: VersionIndex, copy: HistoryCopy, list_deleted_models: DeletionCheck | None
+) -> None:
+    """Remove the models that a lost version has deleted, and those whose last intact publication was pruned."""
+    parent, lost_version = target.read_resolved_entry(target.state.version), max(copy.lost_versions)
+    names = set(copy.pruned_model_names if copy.may_lack_publication else ())
+    models = {name: state for name, state in parent.entry.models.items() if _find_oldest_version(state) < lost_version}
+    if list_deleted_models and (documents := _read_documents(target)):
+        names |= list_deleted_models(documents, models)
+    for name in sorted(names):
+        parent = build_removal_entry(name, parent, parent.entry.committed_at)
+        target.append_entries([parent])
 
 
 def _build_initial_placeholder() -> EncodedEntry:
