@@ -30,8 +30,8 @@ The model and its results are in [eviction](eviction.md). Without these precauti
 | Both removed members keep running, and have a quorum of five with one old disk | Not counted | The first must report that it has stopped, or the operator declares it |
 | One removed member keeps running, with one old and one lagging disk | 1,888 of 41,747 | The start rule counts one unseen member beside the logs that lack the last change |
 
-I had foreseen only the second. Its precaution needs the new configuration on every replica's machine before the change, which no
-code checks. It matters only if two old disks both date from an eviction among three replicas.
+I had foreseen only the second. Its precaution needs the new configuration on every replica's machine before a growth, which the leader
+checks. A replica that is to be removed cannot start with that configuration, so replacements precede a growth.
 
 ## Workers, relays and clients
 

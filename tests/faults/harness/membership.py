@@ -71,7 +71,8 @@ async def apply_replicas(trial, names, stopped_names=()):
     cluster, statuses = trial.cluster, []
     path = cluster.directory / "target.toml"
     write_config(cluster.build_config(names), path)
-    cluster.distribute_config(names)
+    for name in names:  # A replica that is to be removed keeps the configuration that names it.
+        write_config(cluster.build_config(names), cluster.get_config_path(name))
     remaining_names = [name for name in names if name in cluster.replicas]
     options = [f"--url={cluster.get_url(remaining_names[0])}", *(f"--stopped={name}" for name in stopped_names)]
     options += ["--config", path, "--token-file", cluster.directory / "credentials" / "operator.token", "--timeout=50"]
@@ -180,7 +181,18 @@ async def grow_with_outdated_configuration(trial):
     await apply_replicas(trial, names)
 
 
+async def grow_and_replace_replica(trial):
+    """The replica that is to be removed keeps its configuration, and so can restart until then."""
+    cluster = trial.cluster
+    trial.start_retrains()
+    await trial.wait_for_retrains()
+    for name in cluster.spares:
+        await cluster.nodes[name].start()
+    await apply_replicas(trial, cluster.replicas[:2] + cluster.spares)
+
+
 SCENARIO_OPTIONS = {
+    grow_and_replace_replica: {"spare_count": 3},
     replace_every_replica: {"spare_count": 3},
     grow_with_outdated_configuration: {"spare_count": 2},
     grow_and_remove_lost_site: {"timeouts": EVICTION_TIMEOUTS, "spare_count": 2},

@@ -77,9 +77,11 @@ class Reconfiguration:
         if (added or removed_names) and len(current.replicas) % 2 == 0:
             await self._require_retired(current, stopped_names)
         replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
+        # Replacements precede a growth, which needs the target's configuration on every replica's machine.
+        max_count = MIN_REPLICA_COUNT if removed_names and len(replicas) < len(target) else len(target)
         # A stopped replica is removed first, because an added one would wait to copy its archive.
-        if added and len(replicas) <= len(target) and removed_names.isdisjoint(stopped_names):
-            if len(target) > max(len(replicas), MIN_REPLICA_COUNT):
+        if added and len(replicas) <= max_count and removed_names.isdisjoint(stopped_names):
+            if not removed_names and len(target) > MIN_REPLICA_COUNT:
                 await self._require_configured(added[0].name)
             report = await self._peers.fetch_outside_report(added[0], sends_membership=True)
             if not (
