@@ -37,6 +37,24 @@ class _ConnectionFailedError(HistoryUnavailableError):
     """The connection was refused or closed, as opposed to a timeout or an error response."""
 
 
+@asynccontextmanager
+async def _limit_idle_time(timeout_seconds: float, body: UploadBody | None) -> AsyncIterator[asyncio.Timeout]:
+    """Yield a timeout that each sent chunk of `body` restarts, unless the caller has disabled it."""
+
+    def restart_timeout() -> None:
+        if timeout.when() is not None and not timeout.expired():
+            timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+
+    async with asyncio.timeout(timeout_seconds) as timeout:
+        if body:
+            body.report_progress = restart_timeout
+        try:
+            yield timeout
+        finally:
+            if body:
+                body.report_progress = None
+
+
 class PeerArchive:
     """Every method raises `HistoryUnavailableError` if the peer gives no valid answer."""
 
@@ -152,26 +170,25 @@ class PeerArchive:
         byte_count = response.content_length
         if byte_count is None or byte_count > max_bytes:
             raise HistoryUnavailableError(f"replica {self.name} sent {byte_count} bytes; the limit is {max_bytes}")
-        async with asyncio.timeout(self._compute_timeout(byte_count)):
-            return await response.read()
-
-    def _compute_timeout(self, byte_count: int) -> float:
-        return self._timeout_seconds + byte_count / _MIN_BYTES_PER_SECOND
+        return await response.read()
 
     @asynccontextmanager
     async def _open_response(
         self, method: str, path: str, body: UploadBody | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """Yield a response whose status is 200 or 404."""
+        """Yield a response whose status is 200 or 404. The timeouts limit the time without progress.
+
+        An upload's timeout grows with its size, because the peer receives buffered bytes and syncs before it answers.
+        """
         if self.name not in self._urls:
             raise HistoryUnavailableError(f"replica {self.name} has been removed")
         url = self._urls[self.name].rstrip("/") + wire.ROUTE_PREFIX + path
-        timeout_seconds = self._compute_timeout(body.byte_count if body else 0)
+        timeout_seconds = self._timeout_seconds + (body.byte_count if body else 0) / _MIN_BYTES_PER_SECOND
         cluster_id = self._index.state.head.committed_cluster_id or ""
         timeout = aiohttp.ClientTimeout(sock_read=timeout_seconds)
         try:
             async with (
-                asyncio.timeout(timeout_seconds) as header_timeout,
+                _limit_idle_time(timeout_seconds, body) as header_timeout,
                 self._session.request(
                     method,
                     url,

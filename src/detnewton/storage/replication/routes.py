@@ -22,7 +22,7 @@ def _build_response(value: object) -> web.Response:
 
 
 class _UploadReader:
-    """Reads a request body with a timeout on each chunk, from the event loop or from a writing thread."""
+    """Reads a request body with a timeout on each read, from the event loop or from a writing thread."""
 
     def __init__(self, stream: StreamReader, timeout_seconds: float) -> None:
         self._stream = stream
@@ -50,9 +50,15 @@ class _UploadReader:
         return asyncio.run_coroutine_threadsafe(self._read_chunk(min(remaining_bytes, wire.CHUNK_BYTES)), self._loop)
 
     async def _read_chunk(self, byte_count: int) -> bytes:
+        parts = []
         try:
-            async with asyncio.timeout(self._timeout_seconds):
-                return await self._stream.readexactly(byte_count)
+            while byte_count:
+                async with asyncio.timeout(self._timeout_seconds):
+                    parts.append(await self._stream.read(byte_count))
+                if not parts[-1]:
+                    raise EOFError(f"{byte_count} bytes are missing")
+                byte_count -= len(parts[-1])
+            return b"".join(parts)
         except (OSError, EOFError, ClientPayloadError, web.RequestPayloadError) as error:
             raise CorruptFileError(f"the upload is incomplete: {error!r}") from error
 

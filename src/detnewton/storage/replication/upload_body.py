@@ -1,7 +1,7 @@
 """The request body of an upload."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import cast
 
 import msgspec
@@ -19,6 +19,8 @@ class UploadBody(Payload):
         manifest = msgspec.msgpack.encode({digest: len(data) for digest, data in blobs.items()})
         self._parts = [len(manifest).to_bytes(wire.MANIFEST_LENGTH_BYTES) + manifest, *blobs.values()]
         self._transport: asyncio.Transport | None = None
+        self.report_progress: Callable[[], None] | None = None
+        """Called whenever the connection has accepted a chunk."""
         super().__init__(self._parts)
         self._size = self.byte_count = sum(map(len, self._parts))
 
@@ -31,6 +33,8 @@ class UploadBody(Payload):
         for index, length in enumerate(map(len, self._parts)):
             for start in range(0, length, wire.CHUNK_BYTES):
                 await writer.write(self._parts[index][start : start + wire.CHUNK_BYTES])
+                if self.report_progress:
+                    self.report_progress()
 
     def release_blobs(self) -> None:
         """Free the blobs now. A failed request leaves this object in a reference cycle, which is collected late."""
