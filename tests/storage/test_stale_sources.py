@@ -19,7 +19,7 @@ from testing.commands import run_command
 from testing.http import send_request
 from testing.retrains import publish_snapshot
 from testing.snapshot_files import write_snapshots
-from testing.waiting import wait_until
+from testing.waiting import wait_until, wait_until_async
 from tests.storage.clusters import get_data_directory
 from tests.storage.replicas import FENCE, PUBLISHED, publish_versions
 
@@ -214,3 +214,43 @@ async def test_stop_during_a_commit_leaves_a_source_unless_a_disk_is_empty(
     with pytest.raises(HistoryUnavailableError, match="may lack version 2") if is_leader_emptied else nullcontext():
         report = await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")
         assert (report.version, report.omissions) == (1, [])
+
+
+async def test_start_without_a_confirmation_does_not_prove_disks_of_release_0_5_current(start_replicas, tmp_path):
+    """That release may have acknowledged the commit that the disks hold without having indexed it."""
+
+    async def block_request(_send_request):
+        is_blocked.set()
+        await asyncio.Event().wait()
+
+    async def start_with_replica_list(replica):
+        await replica.serve_routes()
+        await replica.history.store_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=replica.name))
+
+    leader, *_ = replicas = await start_replicas()
+    urls = {replica.name: replica.url for replica in replicas}
+    await publish_versions(leader, 1)
+    for replica in replicas:
+        await replica.wait_until_complete(1)
+    leader.store.on_transaction, is_blocked = block_request, asyncio.Event()
+    commit = asyncio.create_task(leader.append_commit())
+    await is_blocked.wait()
+    commit.cancel()
+    for replica in replicas:
+        await replica.stop()
+    for replica in replicas:
+        replica.index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None))
+        await start_with_replica_list(replica)
+        await replica.stop()
+    with pytest.raises(HistoryUnavailableError, match="may lack version 2"):
+        await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")
+
+    for replica in replicas:
+        await start_with_replica_list(replica)
+        await replica.open_log()
+    await wait_until_async(lambda: all(replica.index.read_replica_list().own_name for replica in replicas))
+    for replica in replicas:
+        await replica.stop()
+        await start_with_replica_list(replica)
+        await replica.stop()
+    assert (await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")).omissions == []

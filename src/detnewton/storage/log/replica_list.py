@@ -9,4 +9,4 @@ class ReplicaList(Document, frozen=True, kw_only=True):
     ca_certificate: str | None
     """In PEM format. None if TLS is off."""
     own_name: str | None = None
-    """Of the replica that stores the list. Releases up to 0.5.0 omit it."""
+    """Of the replica that stores the list. Releases up to 0.5.0 omit it, and later ones until a confirmation."""

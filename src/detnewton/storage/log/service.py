@@ -17,7 +17,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.consensus.store import Store
-from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log.appender import Appender
 from detnewton.storage.log.collector import GarbageCollector
 from detnewton.storage.log.follower import Follower
@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_SECONDS = 1.0
 _COPY_TIMEOUT_SECONDS = 1.5
 _EVICTION_POLL_INTERVAL_SECONDS = 0.2
+_CONFIRMATION_POLL_INTERVAL_SECONDS = 0.05
 _MIN_CATCH_UP_DELAY_SECONDS = 0.01
 _MAX_CATCH_UP_DELAY_SECONDS = 0.5
 
@@ -79,6 +80,12 @@ class History:
         self._catch_up_problem: str | None = None
         self._follower: Follower | None = None
         self._collector: GarbageCollector | None = None
+        self._replica_list: ReplicaList | None = None
+        self._replica_list_lock = asyncio.Lock()
+        self._has_indexed_head = False
+        """Whether the index has reached a confirmed head since a release up to 0.5.0 last used the disk."""
+        with suppress(CorruptFileError):
+            self._has_indexed_head = self._index.read_replica_list().own_name is not None
 
     @property
     def problem(self) -> str | None:
@@ -156,9 +163,24 @@ class History:
         )
 
     async def store_replica_list(self, replicas: ReplicaList) -> None:
-        """Tell backups of this replica whom to ask. A failed write is repeated by the repair."""
-        with suppress(OSError):
-            await asyncio.to_thread(self._index.write_replica_list, replicas)
+        """Tell backups of this replica whom to ask. A failed write is repeated by the repair.
+
+        `own_name` is omitted until the index has the commits that an earlier release may have left unindexed.
+        """
+        self._replica_list = replicas
+        if not self._has_indexed_head:
+            replicas = msgspec.structs.replace(replicas, own_name=None)
+        async with self._replica_list_lock:
+            with suppress(OSError):
+                await asyncio.to_thread(self._index.write_replica_list, replicas)
+
+    async def _store_own_name(self, follower: Follower) -> None:
+        """Store the list of replicas again after the first confirmation."""
+        while not self._has_indexed_head:
+            await asyncio.sleep(_CONFIRMATION_POLL_INTERVAL_SECONDS)
+            self._has_indexed_head = follower.is_confirmed
+        if self._replica_list is not None:
+            await self.store_replica_list(self._replica_list)
 
     async def catch_up(self, *, force: bool = False, check_empty_start: Callable[[], None] = lambda: None) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.
@@ -221,6 +243,7 @@ class History:
             run_periodically("unpacking entries", self._unpack_entries, _POLL_INTERVAL_SECONDS),
             run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
             run_periodically("polling the peers", self._start_polls, _POLL_INTERVAL_SECONDS),
+            self._store_own_name(follower),
         ]
         tasks = [start_task(coroutine) for coroutine in coroutines]
         try:
