@@ -1,5 +1,7 @@
 """An old disk, a corrupt `history/state` or a corrupt file in `history/outcomes` is not taken for committed state."""
 
+from pathlib import Path
+
 import pytest
 
 from detnewton.storage.backup.operations import create_backup
@@ -11,7 +13,9 @@ from testing.waiting import wait_until_async
 from tests.storage.replicas import FENCE, PUBLISHED, append_id_model, flip_byte, publish_versions, read_documents
 
 
-@pytest.mark.parametrize("damage_file", [flip_byte, lambda path: path.write_bytes(b"")], ids=["altered", "emptied"])
+@pytest.mark.parametrize(
+    "damage_file", [flip_byte, lambda path: path.write_bytes(b""), Path.unlink], ids=["altered", "emptied", "deleted"]
+)
 async def test_corrupt_outcome_files_are_rebuilt_when_they_are_read(start_replicas, damage_file):
     (replica,) = await start_replicas(1)
     for retrain_id in ("repeated", "other", "repeated"):

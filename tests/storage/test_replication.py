@@ -15,6 +15,7 @@ from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.errors import CommitDelayedError, HistoryUnavailableError
+from detnewton.storage.log.head import read_head, replace_head
 from detnewton.storage.replication import wire
 from detnewton.storage.replication.recovery import has_every_version
 from testing.waiting import wait_until_async
@@ -269,3 +270,33 @@ async def test_invalid_upload_is_refused_and_leaves_no_file(start_replicas, body
     assert response.status == 400
     assert [path.name for path in replica.index.path.rglob("*") if path.is_file()] == ["state"]
     assert replica.history.problem is None
+
+
+async def test_failed_fetch_of_a_new_head_is_no_conflict(start_replicas):
+    """Otherwise a replica that then loses its quorum would refuse the versions that it has confirmed."""
+
+    async def refuse_request(_request):
+        raise web.HTTPServiceUnavailable
+
+    *peers, lagging = await start_replicas()
+    await peers[0].append_commit()
+    await lagging.log.confirm_head()
+    for replica in (*peers, lagging):
+        replica.on_request = refuse_request
+
+    async def refuse_download(request):
+        if request.method != "POST":
+            raise web.HTTPServiceUnavailable
+
+    peers[1].on_request = refuse_download
+    await peers[0].append_commit()
+    with pytest.raises(HistoryUnavailableError):
+        await lagging.log.confirm_head()
+    assert lagging.history.problem is not None
+    assert not lagging.log.has_conflict
+
+    head = await read_head(lagging.store)
+    assert await replace_head(lagging.store, head, msgspec.structs.replace(head, sequence_number=0))
+    with pytest.raises(HistoryUnavailableError):
+        await lagging.log.confirm_head()
+    assert lagging.log.has_conflict

@@ -9,4 +9,4 @@ that had left the control state, and would have until the next daily scrub.
 
 **Test.** The first two tests of `tests/storage/test_outdated_and_corrupt_indexes.py`.
 
-**Cost.** One read of every entry for each corrupt file (not measured). A deleted file still reads as absent until the scrub, which also runs at each start.
+**Cost.** One read of every entry for each corrupt file (not measured). A deleted file is [another bug](missing-outcome-file-answers-404.md).

@@ -7,6 +7,10 @@ class HistoryUnavailableError(DetnewtonError):
     """This replica cannot confirm, read or store the history at present. An append may or may not have been saved."""
 
 
+class HistoryConflictError(HistoryUnavailableError):
+    """The store's head contradicts a replica's disk: it is of another cluster, rolled back, or diverges."""
+
+
 class UploadTooLargeError(HistoryUnavailableError):
     """A replica has no room for a new version's blobs, although it has room for documents."""
 

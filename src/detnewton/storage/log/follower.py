@@ -14,7 +14,7 @@ from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.storage.consensus.store import LocalReader, Store
-from detnewton.storage.errors import HistoryUnavailableError, UnsupportedFormatError
+from detnewton.storage.errors import HistoryConflictError, HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, get_blob_content
 from detnewton.storage.log.entry import Channel, EncodedEntry, Entry
 from detnewton.storage.log.head import HEAD_KEY, Head, read_head, replace_head
@@ -45,6 +45,8 @@ class Follower:
         """Notified after each new commit, and after a failed confirmation."""
         self.problem: str | None = None
         """Why the head that the store returned last could not be accepted."""
+        self.has_conflict = False
+        """Whether a head since the last accepted one was unreadable or contradicted a disk. A failed fetch does not."""
         self.is_confirmed = False
         """Whether the last confirmation succeeded."""
         self._store = store
@@ -123,7 +125,7 @@ class Follower:
         try:
             head = await read_head(self._store)
         except UnsupportedFormatError as error:
-            self.problem = str(error)
+            self.problem, self.has_conflict = str(error), True
             raise
         try:
             self._index.check_same_cluster(head)
@@ -135,8 +137,9 @@ class Follower:
             if self.problem != str(error):
                 logger.warning("refusing to serve: %s", error)
             self.problem = str(error)
+            self.has_conflict |= isinstance(error, HistoryConflictError)
             raise
-        self.problem = None
+        self.problem, self.has_conflict = None, False
 
     def _collect_known_states(self) -> dict[str, IndexState | ReplicaState]:
         peer_states = {f"replica {peer.name}": peer.state for peer in self._archive.peers if peer.state}
@@ -201,7 +204,7 @@ class Follower:
 
 def _check_same_digest(head: Head, digest: str | None, holder: str) -> None:
     if digest != head.digest:
-        raise HistoryUnavailableError(
+        raise HistoryConflictError(
             f"the history diverges: version {head.version} has digest {head.digest} in the store "
             f"and digest {digest} on {holder}"
         )
@@ -211,13 +214,13 @@ def _check_not_rolled_back(head: Head, state: IndexState | ReplicaState, holder:
     counters = {"version": (head.version, state.version), "change": (head.sequence_number, state.head.sequence_number)}
     for name, (stored_number, known_number) in counters.items():
         if stored_number < known_number:
-            raise HistoryUnavailableError(
+            raise HistoryConflictError(
                 f"the store is at {name} {stored_number}, but {holder} holds the committed {name} {known_number}: "
                 "the store is stale or was rolled back"
             )
     if head.version == state.version:
         _check_same_digest(head, state.digest, holder)
     if head.sequence_number == state.head.sequence_number and head.root_digest != state.head.root_digest:
-        raise HistoryUnavailableError(
+        raise HistoryConflictError(
             f"the history diverges: commit {head.sequence_number} has other documents in the store than on {holder}"
         )

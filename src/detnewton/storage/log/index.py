@@ -20,7 +20,7 @@ from detnewton.storage.blobs.files import (
     write_checksummed_files,
 )
 from detnewton.storage.blobs.store import BlobDirectory
-from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.errors import CorruptFileError, HistoryConflictError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, find_heads
 from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
 from detnewton.storage.log.head import Head, build_legacy_head
@@ -93,6 +93,8 @@ class VersionIndex:
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
         self._is_writable = False
+        self._outcome_versions: dict[str, int] = {}
+        """By name: the content of each file in `outcomes` that this process has used. The scrub reads them all."""
         self._lock = threading.RLock()
 
     def has_store(self) -> bool:
@@ -190,10 +192,13 @@ class VersionIndex:
     ) -> int:
         """A writable index rebuilds a corrupt file from the entries, or raises `HistoryUnavailableError`."""
         try:
-            return int(read_checksummed_file(path))
+            version = int(read_checksummed_file(path))
+            if self._is_writable:
+                self._outcome_versions.setdefault(path.name, version)
+            return version
         except CorruptFileError as error:
             if isinstance(error.__cause__, FileNotFoundError):
-                return 0
+                return self._restore_version_file(path) if path.name in self._outcome_versions else 0
             if not self._is_writable:
                 raise CorruptFileError(f"{path} is missing or altered") from error
             logger.warning("repairing from the entries: %s", error)
@@ -208,8 +213,15 @@ class VersionIndex:
         matches = find_matches(range(1, last_version + 1))
         with self._lock:
             matches += find_matches(range(last_version + 1, self.state.version + 1))
-            version = select_version(matches or [0])
+            self._outcome_versions[path.name] = select_version(matches or [0])
+            return self._restore_version_file(path)
+
+    def _restore_version_file(self, path: Path) -> int:
+        """Return the version that `_outcome_versions` has for `path`, and write it there if the disk allows that."""
+        with self._lock:
+            version = self._outcome_versions[path.name]
             with suppress(OSError):
+                create_directory(self._outcomes_path)
                 write_checksummed_file(path, str(version).encode(), self._temporary_directory)
         return version
 
@@ -293,7 +305,7 @@ class VersionIndex:
 
     def check_same_cluster(self, head: Head) -> None:
         if head.is_foreign_to(self.state.head.committed_cluster_id):
-            raise HistoryUnavailableError(
+            raise HistoryConflictError(
                 f"{self.path} has cluster_id {self.state.head.cluster_id}, but the deployment has {head.cluster_id}: "
                 "a restore separates them. To join the deployment, start with an empty data directory"
             )
@@ -302,7 +314,7 @@ class VersionIndex:
         digests = {0: None} | {item.entry.version: item.digest for item in new_entries}
         digest = digests[head.version] if head.version in digests else self.find_linked_digest(head.version)
         if digest != head.digest or head.version < self.state.head.version:
-            raise HistoryUnavailableError(
+            raise HistoryConflictError(
                 f"the history diverges: commit {head.sequence_number} has version {head.version} with digest "
                 f"{head.digest}, which does not continue {self.path}"
             )
@@ -351,6 +363,7 @@ class VersionIndex:
                 texts = {path.name: str(version).encode() for path, version in versions.items()}
                 contents = {name: (compute_digest(text), text) for name, text in texts.items()}
                 write_checksummed_files(self._outcomes_path, contents, self._temporary_directory)
+                self._outcome_versions.update({path.name: version for path, version in versions.items()})
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -386,7 +399,7 @@ class VersionIndex:
     def _extend_state(self, state: IndexState, encoded: EncodedEntry) -> IndexState:
         entry = encoded.entry
         if (entry.version, entry.parent_digest) != (state.version + 1, state.digest):
-            raise HistoryUnavailableError(
+            raise HistoryConflictError(
                 f"the history diverges: version {entry.version} has parent {entry.parent_digest}, "
                 f"but {self.path} ends at version {state.version} with digest {state.digest}"
             )

@@ -81,8 +81,8 @@ class VersionLog:
 
     @property
     def has_conflict(self) -> bool:
-        """Whether the store's last head could not be accepted, so that it may belong to another history."""
-        return self._follower.problem is not None
+        """Whether the store's head was unreadable or contradicted a disk, so it may be of another history."""
+        return self._follower.has_conflict
 
     @property
     def changes(self) -> ChangeNotifier:
