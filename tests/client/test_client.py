@@ -60,10 +60,10 @@ class ReplicaHandler(BaseHTTPRequestHandler):
             replica.is_resumed.wait()
         elif self.path in ("/readyz", "/healthz"):
             self.send_json(
-                200,
+                503 if replica.mode == "full" else 200,
                 Health(
                     replica="replica",
-                    is_ready=True,
+                    is_ready=replica.mode != "full",
                     reason="",
                     is_leader=True,
                     latest_version=0,
@@ -146,6 +146,13 @@ def test_repeats_a_write_elsewhere_if_the_replica_is_paused_during_it(start_repl
     pausing, current = start_replica(5, "pauses_in_write"), start_replica(6)
     assert Client([pausing.url, current.url], TOKEN, request_timeout_seconds=1).submit_retrain("hour-0") == current.url
     assert "/v1/retrains?revision=5" in current.targets
+
+
+def test_writes_to_an_unready_replica_that_has_confirmed_a_revision(start_replica):
+    unavailable, full = start_replica(4, "unavailable"), start_replica(5, "full")
+    assert Client([unavailable.url, full.url], TOKEN, timeout_seconds=1).submit_retrain("hour-0") == full.url
+    assert "/v1/retrains?revision=5" in full.targets
+    assert unavailable.targets == ["/readyz"]
 
 
 def test_waits_for_a_slow_write_while_the_replica_answers_probes(start_replica):

@@ -243,7 +243,7 @@ class ReplicaPool:
         def send_write(endpoint: Endpoint) -> HttpResponse:
             nonlocal revision
             probe = self._send_request(endpoint, "GET", "/readyz", None, self.request_timeout_seconds)
-            if probe.status != HTTPStatus.OK:
+            if probe.status != HTTPStatus.OK and not _has_revision(probe):
                 return probe
             if revision is None:
                 revision = probe.decode(Health).revision
@@ -345,6 +345,14 @@ def _is_retryable(response: HttpResponse) -> bool:
     """408 and 429 come from a proxy."""
     is_throttled = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
     return is_throttled or response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+
+
+def _has_revision(probe: HttpResponse) -> bool:
+    """A replica that is unready only because the disks are full has confirmed one, and accepts some writes."""
+    try:
+        return msgspec.json.decode(probe.body, type=Health).revision is not None
+    except msgspec.DecodeError:
+        return False
 
 
 def _is_untrusted(error: Exception) -> bool:

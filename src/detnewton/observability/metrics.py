@@ -77,6 +77,8 @@ class ReplicaReadings:
     """The active retrain's; None on a follower and on an idle leader."""
     has_yielded_retrain: bool = False
     """A delayed retrain is queued behind the active one."""
+    has_delayed_retrain: bool = False
+    """One of the running retrains is delayed."""
     has_delayed_commit: bool = False
     """A write of this replica has failed, and the active retrain is delayed."""
     retrain_age_seconds: float | None = None
@@ -103,7 +105,7 @@ def _list_gauge_values(state: ReplicaReadings) -> Iterator[tuple[str, str, float
         yield "published_rounds", "Rounds that the published model took.", model.round_count
         yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
     is_delayed = state.progress.state == RetrainState.DELAYED if state.progress else None
-    is_delayed = state.has_yielded_retrain or state.has_delayed_commit or is_delayed
+    is_delayed = state.has_yielded_retrain or state.has_delayed_retrain or state.has_delayed_commit or is_delayed
     yield "retrain_delayed", "1 if the active retrain or a queued one is delayed.", is_delayed
     if progress := state.progress:
         yield "retrain_round", "The open round's number; 0 while the workers list files.", progress.round_number

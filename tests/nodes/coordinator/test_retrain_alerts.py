@@ -10,13 +10,17 @@ import pytest
 
 from detnewton.control.commands import SubmitRetrain
 from detnewton.control.state import FileSet
+from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.http.monitoring import get_metrics
-from detnewton.nodes.coordinator.leadership.leader import Leader
+from detnewton.nodes.coordinator.leadership.leader import Leader, LiveState
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.reporting.status import read_cluster_status
+from detnewton.storage.consensus.store import Put
+from detnewton.storage.errors import HistoryUnavailableError
 from testing.prometheus import parse_samples
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import build_request
+from tests.storage.replicas import FENCE, append_id_model
 
 
 @asynccontextmanager
@@ -76,3 +80,42 @@ async def test_failed_write_sets_the_delay_gauge(deployment, has_resigned):
         ):
             assert (await read_cluster_status(replica)).retrain.state == "delayed"
             assert await read_gauge(replica, "retrain_delayed") == 1
+
+
+async def test_delayed_retrain_behind_a_running_one_is_reported(deployment):
+    async with run_idle_replica(deployment.config) as replica:
+        first_id, second_id = [await submit_retrain(replica, name) for name in ("default", "second")]
+        progress = SimpleNamespace(state=RetrainState.DELAYED, reason="no worker", workers=[])
+        live = LiveState(running={first_id: None, second_id: progress}, commit_problem="", workers=[])
+        with patch.object(Leader, "get_live_state", return_value=live):
+            problems = (await read_cluster_status(replica)).problems
+            assert [(item.retrain_id, item.cause) for item in problems if item.retrain_id] == [(second_id, "no worker")]
+            assert await read_gauge(replica, "retrain_delayed") == 1
+
+
+async def test_lost_coefficient_file_in_service_is_reported_until_it_returns(deployment):
+    async def list_problem_models():
+        problems = (await read_cluster_status(replica)).problems
+        return [problem.model for problem in problems if "cannot be served" in problem.message]
+
+    async with run_idle_replica(deployment.config) as replica:
+        await replica.consensus.store.transact([], [Put(FENCE.key, FENCE.value)])
+        digest = (await append_id_model(replica, content := b"coefficients")).coefficient_digest
+        path = await replica.log.coefficients.find_file(digest)
+        assert await list_problem_models() == []
+        path.unlink()
+        with pytest.raises(HistoryUnavailableError):
+            await replica.log.coefficients.find_file(digest)
+        assert await list_problem_models() == ["default"]
+        path.write_bytes(content)
+        await replica.log.coefficients.find_file(digest)
+        assert await list_problem_models() == []
+
+
+async def test_readiness_has_the_revision_while_every_disk_is_full(deployment):
+    async with run_idle_replica(deployment.config) as replica:
+        await submit_retrain(replica)
+        with patch("shutil.disk_usage", return_value=SimpleNamespace(free=30 * 2**20)):
+            await wait_until_async(lambda: replica.history.problem)
+            health = await replica.confirm_health()
+        assert (health.is_ready, health.revision) == (False, replica.leader.term.state.revision)

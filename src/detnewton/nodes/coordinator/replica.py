@@ -116,9 +116,12 @@ class Replica:
         )
 
     async def confirm_health(self) -> Health:
-        """Return the health, which is ready only if a majority confirms that this replica is current."""
+        """Return the health, which is ready only if a majority confirms that this replica is current.
+
+        If every disk is full, it is unready but has the `revision`, which the writes that free the disks need.
+        """
         health = self.get_health()
-        if not health.is_ready:
+        if self.history.leadership_problem or self.consensus.problem or self.log is None:
             return health
         try:
             state, head = await self.read_state(), self.require_log().get_channel(Channel.HEAD)

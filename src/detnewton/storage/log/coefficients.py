@@ -21,6 +21,8 @@ from detnewton.storage.replication.archive import Archive
 
 logger = logging.getLogger(__name__)
 
+_LOSS_CHECK_TIMEOUT_SECONDS = 0.5
+
 
 class CoefficientFiles:
     def __init__(self, archive: Archive, follower: Follower, appender: Appender) -> None:
@@ -31,6 +33,8 @@ class CoefficientFiles:
         self._verified_times: dict[str, int] = {}
         """By digest: the change time, in nanoseconds, of the local file whose checksum was right."""
         self._verifications: dict[str, asyncio.Task[None]] = {}
+        self._lost_digests: set[str] = set()
+        """The files whose last verification found no intact copy."""
 
     def is_saved(self, digest: str) -> bool:
         """Return whether a version up to the last confirmed head has this file, and it has not been pruned."""
@@ -50,6 +54,14 @@ class CoefficientFiles:
             self._verifications[digest] = start_task(self._verify_or_repair(digest))
         await asyncio.shield(self._verifications[digest])
         return path
+
+    async def is_file_lost(self, digest: str) -> bool:
+        """Return whether no reachable replica has an intact copy. A slow check continues, and decides a later call."""
+        with suppress(HistoryUnavailableError, TimeoutError):
+            async with asyncio.timeout(_LOSS_CHECK_TIMEOUT_SECONDS):
+                await self.find_file(digest)
+            self._lost_digests.discard(digest)
+        return digest in self._lost_digests
 
     async def load_ids(self, model: Model | None) -> Model | None:
         """Return a copy of `model` with the content of its file, or without `ids` if no replica has that."""
@@ -85,6 +97,9 @@ class CoefficientFiles:
                 return
             if not (await self._archive.repair_blob(digest) and await asyncio.to_thread(self._verify_file, digest)):
                 raise HistoryUnavailableError(f"no reachable replica has an intact coefficient file {digest}")
+        except HistoryUnavailableError:
+            self._lost_digests.add(digest)
+            raise
         finally:
             del self._verifications[digest]
 

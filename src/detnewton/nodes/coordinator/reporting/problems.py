@@ -30,7 +30,7 @@ def list_problems(
 
     `mismatched_labels` has the label in service and the configured one, for each model where they differ.
     `schedule_problems` has the cause for each model whose schedule cannot proceed.
-    `late_retrains` are past their deadline, and are neither `status.retrain` nor `yielded`.
+    `late_retrains` are delayed or past their deadline, and are neither `status.retrain` nor `yielded`.
     """
     problems = list(_check_replicas(status))
     for retrain in (status.retrain, yielded, *late_retrains):
@@ -66,6 +66,16 @@ def list_feature_problems(state: ClusterState) -> list[Problem]:
             )
             problems.append(problem)
     return problems
+
+
+def describe_lost_coefficients(model_name: str, version: int) -> Problem:
+    return Problem(
+        severity=Severity.CRITICAL,
+        message=f"Version {version}{_qualify_model(model_name)} is in service, but cannot be served.",
+        cause="no reachable replica has an intact copy of its coefficient file",
+        actions=[Action("Start any replica that has stopped. If none has the file, retrain or revert the model.")],
+        model=model_name,
+    )
 
 
 def _check_replicas(status: ClusterStatus) -> Iterator[Problem]:

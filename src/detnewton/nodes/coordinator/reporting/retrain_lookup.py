@@ -22,7 +22,9 @@ async def find_retrain(state: ClusterState, log: VersionLog, retrain_id: str) ->
     current_id = state.aliases.get(resolved_id, resolved_id)
     if current_id in state.retrains:
         return state.retrains[current_id]
-    for key in dict.fromkeys([current_id, resolved_id, retrain_id]):
+    # The log has the outcome of an imported retrain under the id that it had before the upgrade.
+    former_ids = [alias for alias, target in state.aliases.items() if target == current_id]
+    for key in dict.fromkeys([current_id, resolved_id, retrain_id, *former_ids]):
         if (entry := await log.read_outcome(key, is_head_current=True)) and entry.outcome:
             return await _rebuild_retrain(log, entry)
     raise ApiError(ErrorCode.NOT_FOUND, f"retrain {retrain_id!r} does not exist")

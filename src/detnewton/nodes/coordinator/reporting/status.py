@@ -17,6 +17,7 @@ from detnewton.api import (
     ErrorCode,
     Health,
     ModelStatus,
+    Problem,
     ReplicaStatus,
     RetrainStatus,
     RoundOverview,
@@ -41,7 +42,12 @@ from detnewton.nodes.coordinator.leadership.expected_workers import describe_con
 from detnewton.nodes.coordinator.leadership.leader import LiveState
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.reporting.problems import describe_resubmission, list_feature_problems, list_problems
+from detnewton.nodes.coordinator.reporting.problems import (
+    describe_lost_coefficients,
+    describe_resubmission,
+    list_feature_problems,
+    list_problems,
+)
 from detnewton.nodes.coordinator.reporting.retrain_lookup import find_retrain
 from detnewton.nodes.coordinator.reporting.versions import describe_version
 from detnewton.storage.log.entry import Channel, Entry
@@ -266,9 +272,31 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
     others = [record for record in stored.oldest if record not in (stored.current, stored.yielded)]
     queued = [describe(record) for record in others]
     late = [retrain for retrain in queued if retrain.age_seconds > retrain.deadline_seconds]
-    problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems, late)
+    reported_ids = {retrain.id for retrain in (status.retrain, yielded, *late) if retrain}
+    late += [retrain for retrain in list_delayed_retrains(replica, view) if retrain.id not in reported_ids]
+    problems = await _list_coefficient_problems(replica, stored)
+    problems += list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems, late)
     problems += list_feature_problems(control) if control else []
     return replace(status, problems=problems)
+
+
+def list_delayed_retrains(replica: Replica, view: ClusterView) -> list[RetrainStatus]:
+    """Return the delayed ones among the retrains that the leader runs."""
+    if (control := view.stored.control) is None or view.live is None:
+        return []
+    running = [control.retrains[key] for key in view.live.running if key in control.retrains]
+    statuses = (describe_retrain(replica, control, retrain, view.live) for retrain in running)
+    return [status for status in statuses if status.state is RetrainState.DELAYED]
+
+
+async def _list_coefficient_problems(replica: Replica, stored: StoredView) -> list[Problem]:
+    async def is_lost(entry: Entry) -> bool:
+        digest = entry.coefficient_digest
+        return digest is not None and await replica.require_log().coefficients.is_file_lost(digest)
+
+    entries = [entry for entry in stored.published.values() if entry]
+    results = zip(entries, await asyncio.gather(*map(is_lost, entries)), strict=True)
+    return [describe_lost_coefficients(entry.model_name, entry.version) for entry, result in results if result]
 
 
 def _get_version(entry: Entry | None) -> int | None:

@@ -5,6 +5,7 @@ from email.utils import formatdate
 from detnewton.api import VersionOrigin, VersionOverview
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.formats.reports import RetrainState
+from detnewton.storage.errors import HistoryUnavailableError
 from detnewton.storage.log.entry import Entry
 from detnewton.storage.log.version_log import VersionLog
 
@@ -17,6 +18,20 @@ async def read_trained_entry(log: VersionLog, entry: Entry) -> Entry:
     while entry.source_version is not None and (source := await log.read_confirmed_version(entry.source_version)):
         entry = source
     return entry
+
+
+async def _read_training(log: VersionLog, entry: Entry) -> tuple[Entry, float]:
+    """Return `read_trained_entry` and its commit time, or if that is damaged, `entry` and the preceding commit's time.
+
+    A copy holds its whole model, so it stays readable. Its age is then overstated, never understated.
+    """
+    try:
+        trained = await read_trained_entry(log, entry)
+    except HistoryUnavailableError:
+        if (previous := await log.read_confirmed_version((entry.source_version or 0) - 1)) is None:
+            raise
+        return entry, previous.committed_at
+    return trained, trained.committed_at
 
 
 class TrainingDateCache:
@@ -33,7 +48,7 @@ class TrainingDateCache:
     async def _load_date(self, version: int) -> str:
         entry = await self._log.read_confirmed_version(version)
         assert entry is not None
-        self._dates[version] = date = formatdate((await read_trained_entry(self._log, entry)).committed_at, usegmt=True)
+        self._dates[version] = date = formatdate((await _read_training(self._log, entry))[1], usegmt=True)
         if len(self._dates) > _CACHED_DATE_COUNT:
             del self._dates[next(iter(self._dates))]
         return date
@@ -51,7 +66,7 @@ async def _read_origin(log: VersionLog, entry: Entry, trained: Entry) -> Version
 
 
 async def describe_version(log: VersionLog, entry: Entry) -> VersionOverview:
-    model, trained = entry.decode_model(), await read_trained_entry(log, entry)
+    model, (trained, trained_at) = entry.decode_model(), await _read_training(log, entry)
     return VersionOverview(
         version=entry.version,
         snapshot=model.snapshot,
@@ -64,5 +79,5 @@ async def describe_version(log: VersionLog, entry: Entry) -> VersionOverview:
         committed_at=entry.committed_at,
         is_candidate=entry.is_candidate,
         origin=await _read_origin(log, entry, trained),
-        trained_at=trained.committed_at,
+        trained_at=trained_at,
     )
