@@ -329,16 +329,6 @@ def test_pinned_model_whose_load_is_queued_learns_that_memory_is_full(tmp_path, 
     wait_until(lambda: pipeline.get_states("clicks")[0].is_resident)
 
 
-def test_reader_must_release_its_chunks_only_before_it_waits_beside_another_scan(tmp_path):
-    sources, pipeline = write_sources(tmp_path, [2000]), create_pipeline()
-    scan, other_scan = start_scans(pipeline, sources, {slot: MODELS[slot] for slot in ("clicks", "germany")})
-    wait_until(lambda: not pipeline.must_release_chunks(scan))
-    next(pipeline.read_scan(scan))
-    assert pipeline.must_release_chunks(scan)
-    pipeline.stop_scan(other_scan)
-    assert not pipeline.must_release_chunks(scan)
-
-
 @pytest.mark.parametrize("seed", range(6))
 def test_independent_scans_under_any_policies_end_with_exact_sums_within_the_limit(
     tmp_path, used_byte_counts, caplog, seed

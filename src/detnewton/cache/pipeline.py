@@ -74,9 +74,21 @@ from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, plan_requests
 from detnewton.readers.system_memory import is_memory_scarce
 
-__all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
+__all__ = [
+    "ColumnKey",
+    "LoadFailure",
+    "Scan",
+    "ScanAbortedError",
+    "ScanItem",
+    "SplitPipeline",
+    "SplitSource",
+    "SplitState",
+]
 
 logger = logging.getLogger(__name__)
+
+ScanItem = tuple[int, SplitSource, SplitRows]
+"""The index and the source of a split, and one of its chunks."""
 
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
@@ -170,7 +182,7 @@ class _Load:
 
 
 class SplitPipeline:
-    """Any thread may call the methods, and only `read_scan` blocks.
+    """Any thread may call the methods, and only the reading of a scan blocks.
 
     `on_change` is called in any thread when a split fails and when a scan has finished with one. It must not block.
     """
@@ -400,6 +412,7 @@ class SplitPipeline:
         while not is_memory_scarce():
             with self._condition:
                 target = min(self._row_capacity, round((1 + _HEADROOM_SHARE) * self._count_allocated_bytes()))
+                self._cache.reserve_bytes(0, 0)
                 max_spare_bytes = 0 if self._scans or self._loads else target - self._cache.used_byte_count
             if not self._cache.memory.grow_spare_bytes(max_spare_bytes):
                 return
@@ -459,53 +472,65 @@ class SplitPipeline:
         with self._condition:
             scan.is_aborted, scan.is_evaluating, scan.last_chunk = not scan.is_complete, False, None
             scan.ready.clear()
+            scan.held_chunks.clear()
             self._scans.discard(scan)
             for split in list(scan.splits):
                 scan.remove_split(split)
                 self._trim_speculative_task(split)
             self._start_loads()
 
-    def read_scan(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+    def read_scan(self, scan: Scan) -> Iterator[ScanItem]:
         """Yield each chunk of each of the scan's splits once, with the split's index, or raise `ScanAbortedError`."""
+        return filter(None, self.read_scan_in_batches(scan, holds_chunks=False))
+
+    def read_scan_in_batches(self, scan: Scan, holds_chunks: bool = True) -> Iterator[ScanItem | None]:
+        """As `read_scan`, for a reader that keeps chunks. It must release all of them when it receives None.
+
+        That happens after the last chunk, and instead of a wait for the next one while a load waits for memory.
+        """
+
+        def must_release_chunks() -> bool:
+            return bool(scan.held_chunks) and (scan.is_finished or any(load.needs_memory for load in self._loads))
+
         while True:
             with self._condition:
-                self._condition.wait_for(lambda: scan.is_aborted or scan.is_finished or self._find_chunk(scan))
+                self._condition.wait_for(
+                    lambda: scan.is_aborted or scan.is_finished or self._find_chunk(scan) or must_release_chunks()
+                )
                 if scan.is_aborted:
                     raise ScanAbortedError
-                if (chunk := self._find_chunk(scan)) is None:
+                if (chunk := self._find_chunk(scan)) is None and not scan.held_chunks:
                     scan.is_complete, scan.indices = True, sorted(split.index for split in scan.splits)
                     self.stop_scan(scan)
                     return
-                scan.ready.remove(chunk)
-                if not scan.admit_chunk(*chunk):  # A compaction that began before the scan has replaced it.
-                    self._start_loads()
-                    scan.allocation.on_change()
-                    continue
-                previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
-                self._trim_speculative_task(previous[0] if previous else split)
-                self._condition.notify_all()
-                split.taken_chunks.add(index)
+                items: list[ScanItem | None] = [None]
+                if chunk is not None:
+                    scan.ready.remove(chunk)
+                    if not scan.admit_chunk(*chunk):  # A compaction that began before the scan has replaced it.
+                        self._start_loads()
+                        scan.allocation.on_change()
+                        continue
+                    previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
+                    self._trim_speculative_task(previous[0] if previous else split)
+                    self._condition.notify_all()
+                    split.taken_chunks.add(index)
+                    if holds_chunks:
+                        scan.held_chunks.add(chunk)
+                    items = [(split.index, split.source, split.cached.chunks[index])]
                 scan.is_evaluating = True
-                items = [(split.index, split.source, split.cached.chunks[index])]
             yield items.pop()  # No local variable may keep an evicted chunk in memory.
             with self._condition:
                 if not scan.is_aborted:
                     scan.is_evaluating = False
-                    split.finished_chunks.add(index)
+                    if chunk is None:
+                        scan.last_chunk = None
+                        scan.held_chunks.clear()
+                    else:
+                        split.finished_chunks.add(index)
                     self._trim_speculative_task(split)
                     self._update_finished(split)
 
-    def must_release_chunks(self, scan: Scan) -> bool:
-        """Return whether `scan` would now wait beside other scans, whose loads may need its finished chunks' memory."""
-        with self._condition:
-            return len(self._scans) > 1 and self._find_chunk(scan) is None
-
-    def is_streaming(self, scan: Scan) -> bool:
-        """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""
-        with self._condition:
-            return any(not split.taken_chunks <= split.cached.chunks.keys() for split in scan.splits)
-
-    def read_resident_chunks(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+    def read_resident_chunks(self, scan: Scan) -> Iterator[ScanItem]:
         """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it."""
 
         def is_filling() -> bool:
@@ -899,7 +924,8 @@ class SplitPipeline:
             probe_pages(span_pages, partial(self._record_progress, load, 0, 0.0))
         with self._condition:
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
-            self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
+            slot_bytes = min(chunk.row_count * _count_slot_bytes(load.members), row_bytes)
+            self._cache.reserve_bytes(row_bytes - slot_bytes, byte_count - row_bytes + slot_bytes)
             load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
             load.buffer_byte_count = byte_count - row_bytes
         results = {}
@@ -928,11 +954,11 @@ class SplitPipeline:
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
         def evict_to_fit() -> bool:
-            has_memory = self._evict_to_fit(load, row_bytes, buffer_bytes)
-            if has_memory or not (load.retained_byte_count and any(other.is_stalled for other in self._loads)):
-                return has_memory
-            load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
-            return evict_to_fit()
+            while not self._evict_to_fit(load, row_bytes, buffer_bytes):
+                if not (load.retained_byte_count and any(other.is_stalled for other in self._loads)):
+                    return False
+                load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
+            return True
 
         load.needs_memory = True
         self._condition.notify_all()
@@ -1041,6 +1067,10 @@ class SplitPipeline:
         def evict(splits: Iterable[PipelineSplit], byte_count: float) -> float:
             return self._evict_chunks(splits, byte_count, lambda other: other is own or not other.is_pinned)
 
+        def compute_excess() -> int:
+            """Evictions free more than their chunks' bytes if they remove the last references to id dictionaries."""
+            return self._count_allocated_bytes(includes_speculative_tasks=is_speculative) + row_bytes - capacity
+
         self._displace_other_retrains(load, row_bytes, buffer_bytes)
         if not self._compact_to_fit(load, row_bytes, buffer_bytes):
             return False
@@ -1051,7 +1081,7 @@ class SplitPipeline:
             self._compute_capacity(buffer_bytes),
         )
         splits = sorted(self._splits, key=lambda other: (other.allocation is own, -other.allocation.priority))
-        excess: float = self._count_allocated_bytes(includes_speculative_tasks=is_speculative) + row_bytes - capacity
+        excess = compute_excess()
         if excess > 0 and not is_speculative:
             self._wait_for_pinned(own)
             if own.policy is MemoryPolicy.HOLD:
@@ -1074,11 +1104,12 @@ class SplitPipeline:
                 return False
         elif not is_speculative:
             primaries = [other for other in reversed(splits) if not other.source.is_speculative]
-            excess = evict((other for other in primaries if other.scan and other.allocation is own), excess)
+            if evict((other for other in primaries if other.scan and other.allocation is own), excess) < excess:
+                excess = compute_excess()
             if excess > 0 and not any(self._has_unfinished_chunk(other) for other in primaries):
                 for scan in (scan for scan in self._scans if scan.allocation is not own):
                     scan.last_chunk = None  # The last chunks of many scans can fill the memory.
-                excess = evict(primaries, excess)
+                excess = compute_excess() if evict(primaries, excess) < excess else excess
             if excess > 0:
                 return False
             speculative_tasks = (other for other in reversed(splits) if other.source.is_speculative)
@@ -1129,14 +1160,16 @@ class SplitPipeline:
     def _has_unfinished_chunk(self, split: PipelineSplit) -> bool:
         loads = (load for load in self._loads if load.reserved_byte_count and split.cached in load.members)
         is_decoding = any(not load.is_stalled for load in loads)
-        return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
+        if split.scan is None:
+            return False
+        return is_decoding or bool(split.scan.held_chunks) or not split.cached.chunks.keys() <= split.finished_chunks
 
     def _is_deadlocked(self) -> bool:
         """Return whether no running work will free memory, which a stalled read may hold."""
         stall_time = time.monotonic() - _STALL_TIMEOUT_SECONDS
         if self._compactor.is_busy:
             return False
-        return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
+        return not any(scan.ready or scan.is_evaluating or scan.held_chunks for scan in self._scans) and not any(
             (load.owner and not load.owner.source.is_speculative) or load.progress_time > stall_time
             for load in self._loads
             if load.reserved_byte_count
@@ -1172,6 +1205,12 @@ class SplitPipeline:
     def _reject_change(self, cached: CachedSplit) -> Exception:
         self._cache.forget_split(cached)
         return DataUnavailableError(f"file {cached.path}: its rows changed since they were first read")
+
+
+def _count_slot_bytes(splits: Iterable[CachedSplit]) -> int:
+    """Return the bytes of one row's id slots. They are on the heap, so they cannot take spare tile pages."""
+    encodings = (cached.key.columns.encoding for cached in splits)
+    return 4 * sum(len(encoding.id_fields or ()) for encoding in encodings if encoding)
 
 
 def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:

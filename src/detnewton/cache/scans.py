@@ -173,7 +173,7 @@ class PipelineSplit:
 
     def list_evictable_chunks(self) -> list[int]:
         return [
-            index for index in self.list_finished_chunks() if not self.scan or (self, index) != self.scan.last_chunk
+            index for index in self.list_finished_chunks() if not (self.scan and self.scan.is_referenced(self, index))
         ]
 
     def get_state(self) -> SplitState:
@@ -202,7 +202,12 @@ class Scan:
     """The chunks that are in memory and not yet taken."""
     last_chunk: tuple[PipelineSplit, int] | None = None
     """The reader's loop variable refers to it until the next one arrives, so evicting it would free nothing."""
+    held_chunks: set[tuple[PipelineSplit, int]] = field(default_factory=set)
+    """Those in the reader's batch, to which it refers although it has finished with them."""
     is_evaluating: bool = False
+
+    def is_referenced(self, split: PipelineSplit, index: int) -> bool:
+        return (split, index) == self.last_chunk or (split, index) in self.held_chunks
 
     def add_split(self, split: PipelineSplit) -> None:
         split.scan, split.taken_chunks, split.finished_chunks, split.is_finished = self, set(), set(), False

@@ -1,6 +1,7 @@
 """The splits that a worker holds in memory, by content, within a memory limit."""
 
 import copy
+import ctypes
 import threading
 import weakref
 from collections.abc import Collection, Iterable
@@ -16,7 +17,6 @@ from detnewton.loading.chunks import ChunkSummary
 from detnewton.loading.id_blocks import SnapshotDictionaries
 from detnewton.loading.split_reader import ChunkLayout, SplitSource, Verification
 from detnewton.model.encoding import Encoding
-from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.stored_columns import StoredColumns
 from detnewton.numerics.tile_memory import TileMemory
@@ -25,6 +25,8 @@ from detnewton.optimizer.summaries.rows import SummarizedRows
 from detnewton.readers.system_memory import is_memory_scarce
 
 _MAX_UNTRIMMED_BYTES = 16 * 2**20
+_M_ARENA_MAX = -8
+"""From glibc's malloc.h."""
 
 FileKey = tuple[str, int, str, int, int]
 
@@ -144,10 +146,12 @@ class CachedSplit:
 
 
 def count_split_bytes(splits: Iterable[CachedSplit]) -> int:
-    """Return the memory of their chunks, in which shared tiles count once."""
+    """Return the memory of their chunks, in which shared tiles and id dictionaries count once."""
     chunks = [rows for cached in splits for rows in cached.chunks.values()]
     stored = {rows.stored for rows in chunks if rows.stored}
-    return sum(rows.own_byte_count for rows in chunks) + sum(item.byte_count for item in stored)
+    dictionaries = {block.dictionary for rows in chunks for block in rows.slices[0].id_blocks}
+    shared_byte_count = sum(item.byte_count for item in stored) + sum(item.byte_count for item in dictionaries)
+    return sum(rows.own_byte_count for rows in chunks) + shared_byte_count
 
 
 class SplitCache:
@@ -162,9 +166,9 @@ class SplitCache:
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
-        self.dictionaries = SnapshotDictionaries(lambda byte_count: self.release_bytes(-byte_count))
+        self.dictionaries = SnapshotDictionaries(self._count_dictionary_bytes)
         self._untrimmed_byte_count = 0
-        """About what summaries, and the chunks that they replaced, have freed on the heap since it was trimmed."""
+        """About what chunks, summaries and dictionaries have freed on the heap since it was trimmed."""
         self._splits: dict[CachedSplit, None] = {}
         """From the least to the most recently allocated."""
         self._siblings: dict[RowKey, list[CachedSplit]] = {}
@@ -270,17 +274,22 @@ class SplitCache:
     def add_chunk(self, cached: CachedSplit, index: int, rows: SplitRows) -> None:
         cached.chunks[index] = rows
         self.used_byte_count += rows.own_byte_count
-        release = self.release_bytes
-        if isinstance(rows, SummarizedRows):
-            release = self._release_summary
-            self._untrimmed_byte_count += rows.row_count * count_row_bytes(0)
-        weakref.finalize(rows.slices[0], release, rows.own_byte_count).atexit = False
+        weakref.finalize(rows.slices[0], self._release_heap_bytes, rows.own_byte_count).atexit = False
         if (stored := rows.stored) and stored not in self._counted_columns:
             self._counted_columns.add(stored)
             self.used_byte_count += stored.byte_count
             weakref.finalize(stored.block.tiles.base, self.release_bytes, stored.byte_count).atexit = False
 
-    def _release_summary(self, byte_count: int) -> None:
+    def _count_dictionary_bytes(self, growth: int) -> None:
+        """The growth of a dictionary is known only afterwards. It displaces unallocated splits and spare pages."""
+        with self.condition:
+            if growth <= 0:
+                self._release_heap_bytes(-growth)
+            else:
+                self.evict_to_fit(growth)
+                self.reserve_bytes(0, growth)
+
+    def _release_heap_bytes(self, byte_count: int) -> None:
         with self.condition:
             self._untrimmed_byte_count += byte_count
             self.release_bytes(byte_count)
@@ -300,7 +309,12 @@ class SplitCache:
             self.forget_split(splits.pop())
 
 
+def limit_heap_arenas() -> None:
+    """Make new threads use the main arena, because `trim_heap` cannot release the top of any other."""
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
 def trim_heap() -> None:
-    """Parsers, vector columns and summaries use the heap, whose arenas each keep their peak size."""
+    """Parsers, vector columns, id slots and summaries use the heap, which otherwise keeps its peak size."""
     pa.default_memory_pool().release_unused()
     pa.system_memory_pool().release_unused()

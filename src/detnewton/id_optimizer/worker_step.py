@@ -4,7 +4,7 @@ import copy
 import dataclasses
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
 from itertools import chain
 from typing import cast
@@ -49,11 +49,10 @@ class IdWorkerStep:
         vectors: Vectors,
         source_id: int,
         row_count: int,
-        splits: Iterable[WeightedRows],
+        splits: Iterable[WeightedRows | None],
         is_supplement: bool = False,
-        needs_memory: Callable[[int], bool] = lambda _byte_count: False,
     ) -> tuple[Contribution, IdSums]:
-        """`splits` are evaluated in batches. One also ends, and is released, once `needs_memory` of its bytes."""
+        """`splits` are evaluated in batches. At a None, the batch is released before the next item is taken."""
         chunks, store, totals = iter(splits), VectorStore(vectors), list[IdSums]()
         max_batch_bytes = self._thread_count * max(_MIN_BATCH_BYTES, _BATCH_BYTES_PER_ID * task.id_count)
         snapshot_count = task.dense.snapshot_query.snapshot_count if task.dense.snapshot_query else 1
@@ -62,9 +61,10 @@ class IdWorkerStep:
         def take_batch() -> list[WeightedRows]:
             batch, byte_count = [], 0
             for chunk in chunks:
-                batch.append(chunk)
-                byte_count += chunk.rows.byte_count
-                if needs_memory(byte_count) or (task.layout and byte_count >= max_batch_bytes):
+                if chunk is not None:
+                    batch.append(chunk)
+                    byte_count += chunk.rows.byte_count
+                if batch and (chunk is None or (task.layout and byte_count >= max_batch_bytes)):
                     break
             return sorted(batch, key=lambda split: split.index)
 

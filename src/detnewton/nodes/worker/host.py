@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, ScanItem, SplitPipeline, SplitSource
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets.fingerprint_cache import FingerprintCache
 from detnewton.datasets.snapshots import DataFile
@@ -45,8 +45,6 @@ from detnewton.training.scheduler.messages import SplitFailure, compute_split_ke
 logger = logging.getLogger(__name__)
 
 _ERROR_PAUSE_SECONDS = 0.5
-_STREAMED_ID_BYTES = 256 << 20
-"""Of streamed rows that an id round evaluates together, because each batch costs a pass over the vocabulary."""
 _POLICIES = {
     None: MemoryPolicy.STREAM,
     RowSource.SUMMARIES: MemoryPolicy.SUMMARIZE,
@@ -279,11 +277,15 @@ class SplitHost:
             decay = compute_decay(item.age, self._assignment.half_life, self._assignment.snapshot_ages)
             return WeightedRows(index, rows, decay, item.age, bool(item.corrections))
 
+        def apply_batch_weights(item: ScanItem | None) -> WeightedRows | None:
+            return apply_row_weights(*item) if item else None
+
         read_chunks = self._pipeline.read_resident_chunks if request.is_pilot else self._pipeline.read_scan
         cache, chunks = self._hessians, itertools.starmap(apply_row_weights, read_chunks(scan))
         try:
             if request.id_task:
-                return self._evaluate_ids(scan, request, row_count, chunks, is_supplement=source is None)
+                items = map(apply_batch_weights, self._pipeline.read_scan_in_batches(scan))
+                return self._evaluate_ids(scan, request, row_count, items, is_supplement=source is None)
             task = decode_value(request.task, RoundTask)
             if request.is_pilot:
                 resident = list(chunks)
@@ -305,19 +307,19 @@ class SplitHost:
             self._pipeline.stop_scan(scan)
 
     def _evaluate_ids(
-        self, scan: Scan, request: RoundRequest, row_count: int, chunks: Iterable[WeightedRows], is_supplement: bool
+        self,
+        scan: Scan,
+        request: RoundRequest,
+        row_count: int,
+        chunks: Iterable[WeightedRows | None],
+        is_supplement: bool,
     ) -> PartResult:
         try:
             step = self._idle_id_steps.pop()
         except IndexError:
             step = IdWorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
-        task, pipeline = decode_value(request.id_task, IdTask), self._pipeline
-
-        def needs_memory(byte_count: int) -> bool:
-            is_full = byte_count >= min(pipeline.memory_limit // 4, _STREAMED_ID_BYTES) and pipeline.is_streaming(scan)
-            return is_full or pipeline.must_release_chunks(scan)
-
-        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement, needs_memory)
+        task = decode_value(request.id_task, IdTask)
+        contribution, id_sums = step.evaluate(task, request.vectors, 0, row_count, chunks, is_supplement)
         self._idle_id_steps = [step]
         return PartResult(scan.indices, contribution, id_sums=id_sums)
 

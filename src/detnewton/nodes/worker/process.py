@@ -8,6 +8,7 @@ import signal
 from collections.abc import Sequence
 from typing import NoReturn
 
+from detnewton.cache.split_cache import limit_heap_arenas
 from detnewton.concurrency.resources import count_cores
 from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.security import SecurityConfig
@@ -40,6 +41,7 @@ def run_worker(
     preload: Preload | None = None,
 ) -> NoReturn:
     """Serve under the credential `name` until SIGINT or SIGTERM ends the process. `relay_urls` are its site's."""
+    limit_heap_arenas()
     credentials = load_worker_credentials(security, name, shard, worker_name=worker_name, site=site)
     identity = credentials.identity
     thread_count = config.thread_count or count_cores()

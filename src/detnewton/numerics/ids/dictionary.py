@@ -9,6 +9,8 @@ from detnewton.numerics.native import call_kernel
 NULL_SLOT = 0
 """The slot of a null cell. It has no key, and adds nothing to a margin."""
 _INITIAL_CAPACITY = 256
+_SLOT_BYTES = 44
+"""Up to 32 for the keys and the table, and 12 for the index and the coefficient with which a round evaluates it."""
 
 
 class IdDictionary:
@@ -23,7 +25,8 @@ class IdDictionary:
 
     @property
     def byte_count(self) -> int:
-        return self._keys.nbytes + self._table.nbytes
+        """An upper bound that grows evenly, so that a doubling of the capacity has been counted before it occurs."""
+        return _SLOT_BYTES * max(self.slot_count, _INITIAL_CAPACITY)
 
     def insert_keys(self, keys: np.ndarray) -> np.ndarray:
         """Return the uint32 slot of each of the uint64 `keys`, and append those that are new."""
