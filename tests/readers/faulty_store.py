@@ -3,6 +3,8 @@
 import io
 import threading
 from dataclasses import dataclass, field
+from functools import partial
+from operator import itemgetter
 
 import numpy as np
 import pyarrow as pa
@@ -165,7 +167,8 @@ class Retrain:
         for _ in range(_MAX_ATTEMPT_COUNT * len(indices)):
             scan = self._pipeline.start_scan(indices, slot=self.slot)
             try:
-                sums = [_sum_rows(rows, point) for *_, rows in self._pipeline.read_scan(scan)]
+                # As in a worker, no loop variable refers to a finished chunk.
+                sums = list(map(partial(_sum_rows, point=point), map(itemgetter(2), self._pipeline.read_scan(scan))))
                 if scan.indices == indices:
                     return list(map(sum, zip(*sums, strict=True)))
             except ScanAbortedError:

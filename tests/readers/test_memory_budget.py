@@ -15,6 +15,7 @@ from detnewton.datasets.snapshots import find_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.id_fields import plan_encoding
+from detnewton.readers.errors import DataUnavailableError
 from testing.waiting import wait_until
 
 ID_NAMES, FEATURE_NAMES = ("id0", "id1", "id2", "id3"), ("x0", "x1", "x2", "x3")
@@ -132,6 +133,20 @@ def test_replaced_splits_free_their_memory_at_once(tmp_path):
     del split
     pipeline.allocate_splits({}, MODELS["dense"], ["hour-0"], "dense")
     wait_until(lambda: pipeline._cache.used_byte_count == 0)
+
+
+def test_load_fails_instead_of_exceeding_the_limit_and_succeeds_once_memory_is_free(tmp_path, monkeypatch):
+    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(pipeline_module, "_MEMORY_TIMEOUT_SECONDS", 0.05)
+    hours, pipeline = [write_hour(tmp_path, 0, 10)], SplitPipeline(10**7, 2, lambda: None)
+    with pipeline.reserve_buffers(10**7):
+        assert scan_window(pipeline, "dense", allocate_window(pipeline, "dense", hours)) == []
+    errors = [state.failure.error for state in pipeline.get_states("dense").values()]
+    assert all(type(error) is DataUnavailableError and "memory_limit=10000000" in str(error) for error in errors)
+
+    pipeline.allocate_splits({}, MODELS["dense"], ["hour-0"], "dense")
+
+    assert sum(scan_window(pipeline, "dense", allocate_window(pipeline, "dense", hours))) == hours[0][1]
 
 
 @pytest.mark.parametrize("seed", range(20))

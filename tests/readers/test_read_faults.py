@@ -37,8 +37,7 @@ def executor():
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_concurrent_models_have_the_optimum_of_the_intact_rows_or_no_result(executor, monkeypatch, seed):
-    monkeypatch.setattr(pipeline_module, "_DEADLOCK_TIMEOUT_SECONDS", 0.01)  # The scans' chunks can fill 12 MB.
+def test_concurrent_models_have_the_optimum_of_the_intact_rows_or_no_result(executor, caplog, seed):
     generator = random.Random(seed)
     store = FaultyStore(2, generator.choice(["none", "none", "zstd"]))
     worker = Worker(store, generator.choice([10**9, 10**9, 12 * 10**6]))
@@ -76,6 +75,7 @@ def test_concurrent_models_have_the_optimum_of_the_intact_rows_or_no_result(exec
         for retrain, future in zip(retrains, futures, strict=True):
             gap = future.result(TIMEOUT_SECONDS)
             assert is_permanent if gap is None else gap <= MAX_GAP, (retrain.slot, gap, retrain.failures)
+    assert "exceeding memory_limit" not in caplog.text
 
 
 def test_model_takes_no_column_from_a_preload_of_a_corrupt_copy():

@@ -326,6 +326,7 @@ def test_pinned_model_whose_load_is_queued_learns_that_memory_is_full(tmp_path, 
     start_scans(pipeline, sources, {slot: MODELS[slot] for slot in ("clicks", "germany")})
     wait_until(lambda: pipeline.get_states("germany")[0].needs_memory, timeout_seconds=20)
     pipeline.set_policy(MemoryPolicy.STREAM, slot="germany")
+    pipeline._cache.release_bytes(20 * 10**6)
     wait_until(lambda: pipeline.get_states("clicks")[0].is_resident)
 
 

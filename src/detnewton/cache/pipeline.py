@@ -99,6 +99,8 @@ _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
 _STALL_TIMEOUT_SECONDS = 5.0
+_MEMORY_TIMEOUT_SECONDS = 30.0
+"""A pilot, or the evaluation of a stopped scan, holds chunks that no scan accounts for. It ends within this time."""
 _HEADROOM_SHARE = 0.5
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _RESERVE_SHARE = 1 / 16
@@ -953,21 +955,38 @@ class SplitPipeline:
                     results.clear()
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
+        """Raise `DataUnavailableError` if memory that cannot be evicted stays in use, as that of a hung read does."""
+
         def evict_to_fit() -> bool:
             while not self._evict_to_fit(load, row_bytes, buffer_bytes):
-                if not (load.retained_byte_count and any(other.is_stalled for other in self._loads)):
+                if self._evict_idle_chunks(load, row_bytes + buffer_bytes, includes_summaries=bool(deadlock_time)):
+                    continue
+                if not (load.retained_byte_count and (deadlock_time or any(other.is_stalled for other in self._loads))):
                     return False
-                load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
+                load.retention.close()  # The remaining memory may hold only the chunk.
             return True
 
-        load.needs_memory = True
+        load.needs_memory, deadlock_time = True, 0.0
         self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
             # A pinned retrain may not know that memory is full, because its own loads wait behind this one.
             owner = load.get_owner()
-            if self._is_deadlocked() and not (self._wait_for_pinned(owner.allocation) or owner.needs_memory):
+            if not self._is_deadlocked() or self._wait_for_pinned(owner.allocation) or owner.needs_memory:
+                deadlock_time = 0.0
+                continue
+            deadlock_time, byte_count = deadlock_time or time.monotonic(), row_bytes + buffer_bytes
+            if self._cache.evict_to_fit(byte_count):
+                break  # Only the reserve is left.
+            if load.parser_byte_count + byte_count > self._cache.memory_limit:
+                # `check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                 break
+            if time.monotonic() > deadlock_time + _MEMORY_TIMEOUT_SECONDS:
+                raise DataUnavailableError(
+                    f"file {load.cached.path}: its next {byte_count} bytes do not fit in memory_limit="
+                    f"{self.memory_limit}, because {self._cache.used_byte_count} bytes have stayed in use for "
+                    f"{_MEMORY_TIMEOUT_SECONDS:g} s; {sum(other.is_stalled for other in self._loads)} reads are stalled"
+                )
         load.needs_memory, load.progress_time = False, time.monotonic()
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
@@ -1117,6 +1136,21 @@ class SplitPipeline:
         if not self._cache.evict_to_fit(row_bytes + buffer_bytes):
             self._abandon_expected_splits()
         return self._cache.evict_to_fit(row_bytes + buffer_bytes)
+
+    def _evict_idle_chunks(self, load: _Load, byte_count: int, includes_summaries: bool) -> bool:
+        """If no running work will free memory, evict by all bytes in use. Return whether anything has changed."""
+        split = load.get_owner()
+        if split.needs_memory or not self._is_deadlocked():
+            return False
+        if not includes_summaries and (split.source.is_speculative or not split.scan or self._has_anchor()):
+            return False
+        if scans := [scan for scan in self._scans if scan.last_chunk]:
+            for scan in scans:
+                scan.last_chunk = None
+            return True
+        excess = self._cache.used_byte_count + byte_count - self._cache.memory_limit
+        splits = sorted(self._splits, key=lambda other: other.priority)[::-1]
+        return self._evict_chunks(splits, excess, lambda other: not other.is_pinned, includes_summaries) < excess
 
     def _hold_split(self, split: PipelineSplit) -> None:
         """Report that memory is full. A load that waits for the pilot blocks other retrains, so the pin limits it."""

@@ -201,7 +201,7 @@ class Scan:
     ready: deque[tuple[PipelineSplit, int]] = field(default_factory=deque)
     """The chunks that are in memory and not yet taken."""
     last_chunk: tuple[PipelineSplit, int] | None = None
-    """The reader's loop variable refers to it until the next one arrives, so evicting it would free nothing."""
+    """The reader's threads may still evaluate it, so it is evicted only if no other chunk is left."""
     held_chunks: set[tuple[PipelineSplit, int]] = field(default_factory=set)
     """Those in the reader's batch, to which it refers although it has finished with them."""
     is_evaluating: bool = False
