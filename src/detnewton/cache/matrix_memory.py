@@ -1,7 +1,7 @@
-"""The part of a worker's memory limit that its Hessians take, which grows with the square of the feature count."""
+"""The part of a worker's memory limit that its models take: Hessians, and the vectors of models with ids."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from detnewton.cache.split_cache import ColumnKey
 from detnewton.errors import MemoryLimitError
@@ -15,6 +15,8 @@ _THREAD_MATRIX_COUNT = 2
 """The Hessians of the slices that wait to be added up."""
 _CONCURRENT_MATRIX_COUNT = 16
 """For each further retrain, whose peak does not coincide with the others'."""
+_VECTOR_FACTOR = 2
+"""Besides a request's vectors, a worker holds the next request's point, a receive buffer, and its own sums."""
 _OVERHEAD_BYTES = 230 * 10**6
 """What the libraries leave of the documented overhead beyond the limit. Reads need up to half of it."""
 
@@ -28,6 +30,22 @@ def estimate_matrix_bytes(retrains: Sequence[ColumnKey], thread_count: int) -> i
     *others, largest = sorted(_count_bytes(columns, 1) for columns in retrains) or [0]
     byte_count = largest * (_MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count)
     return max(byte_count + _CONCURRENT_MATRIX_COUNT * sum(others) - _OVERHEAD_BYTES // 2, 0)
+
+
+def estimate_vector_bytes(byte_counts: Iterable[int]) -> int:
+    """Return what concurrent requests with vectors of `byte_counts` take of the limit."""
+    return _VECTOR_FACTOR * sum(byte_counts)
+
+
+def check_vector_bytes(byte_count: int, memory_limit: int) -> None:
+    """Raise `MemoryLimitError` if a request's vectors of `byte_count` do not fit even once."""
+    if (required_memory_limit := math.ceil((byte_count - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)) > memory_limit:
+        raise MemoryLimitError(
+            f"the id vectors of a round need at least {byte_count / 1e6:.0f} MB, which is too much for "
+            f"memory_limit={memory_limit / 1e6:.0f}MB: lower max_ids, or raise the limit to "
+            f"{math.ceil(required_memory_limit / 1e6)}MB",
+            required_memory_limit,
+        )
 
 
 def compute_required_memory_limit(columns: ColumnKey) -> int:

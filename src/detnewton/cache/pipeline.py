@@ -26,6 +26,7 @@ from detnewton.cache.matrix_memory import (
     check_matrix_bytes,
     compute_required_memory_limit,
     estimate_matrix_bytes,
+    estimate_vector_bytes,
 )
 from detnewton.cache.scans import (
     LoadFailure,
@@ -211,9 +212,10 @@ class SplitPipeline:
         self._reserve_matrices()
 
     def _reserve_matrices(self) -> None:
-        """Leave the rest of the limit to the cache."""
+        """Also reserve the id vectors, and leave the rest of the limit to the cache."""
         allocations = (item for item in self._allocations.values() if item.has_local_steps and item.is_open)
         byte_count = estimate_matrix_bytes([item.columns for item in allocations if item.columns], self.thread_count)
+        byte_count += estimate_vector_bytes(item.vector_byte_count for item in self._allocations.values())
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
@@ -250,6 +252,13 @@ class SplitPipeline:
             self._get_allocation(slot).is_open = False
             self._condition.notify_all()
 
+    def release_slot(self, slot: str) -> None:
+        """Free what a closed slot keeps for its last request. Its rows stay in the cache."""
+        with self._condition:
+            allocation = self._get_allocation(slot)
+            allocation.set_policy(MemoryPolicy.STREAM, None)
+            allocation.corrections, allocation.vector_byte_count = (), 0
+
     def rank_priority(self, slot: str) -> int:
         """Return how many higher priorities the running retrains have."""
         priority, allocations = self._allocations[slot].priority, list(self._allocations.values())
@@ -271,6 +280,7 @@ class SplitPipeline:
         slot: str = "",
         has_local_steps: bool = True,
         expected_byte_count: float = 0.0,
+        vector_byte_count: int = 0,
     ) -> None:
         """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
@@ -281,6 +291,7 @@ class SplitPipeline:
             allocation = self._get_allocation(slot)
             previous, allocation.splits, allocation.snapshots = allocation.splits, {}, snapshots
             allocation.has_local_steps, allocation.expected_byte_count = has_local_steps, expected_byte_count
+            allocation.vector_byte_count = vector_byte_count
             if columns.encoding or not columns.settings.needs_encoding:  # Otherwise they are being profiled.
                 allocation.columns = columns
             allocation.is_released = allocation.is_suspended = False
@@ -296,11 +307,14 @@ class SplitPipeline:
                 split.cached.adopt_expectation(source)
             for split in allocation.splits.values():
                 split.is_deferred &= not previous
+            previous_limit = self._cache.memory_limit
             self._reserve_matrices()
             self._update_owners()
             for split in previous.values():
                 self._leave_scan(split)
-            self._cache.evict_to_fit(0)  # The matrices may have lowered the cache's limit.
+            if not self._cache.evict_to_fit(0) and self._cache.memory_limit < previous_limit:
+                excess = self._cache.used_byte_count - self._cache.memory_limit
+                self._evict_chunks(reversed(self._splits), excess, lambda item: item.policy is MemoryPolicy.STREAM)
             self._cache.reserve_bytes(0, 0)
             self._start_loads()
 

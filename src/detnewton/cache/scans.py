@@ -76,6 +76,8 @@ class SlotAllocation:
     has_local_steps: bool = True
     expected_byte_count: float = 0.0
     """Of the files that will finally be allocated, if that is more than now."""
+    vector_byte_count: int = 0
+    """Of the vectors of its last request, which belong to models with ids."""
     memory_ratio: float = _DEFAULT_MEMORY_RATIO
     rows_per_byte: float | None = None
     policy: MemoryPolicy = MemoryPolicy.STREAM

@@ -11,17 +11,23 @@ class ReferenceCache(OrderedDict[str, bytes]):
 
     def __init__(self) -> None:
         super().__init__()
-        self.requested_digests: dict[str, str | None] = {}
+        self.requested_digests: dict[str, str] = {}
         """By slot: that of its current request, which is never evicted."""
+        self._max_request_count = 1
+        """The most slots that have had a request at the same time."""
 
     @property
     def capacity(self) -> int:
-        """Each further slot needs its reference, and the one that replaces it."""
-        return MAX_REFERENCE_COUNT + 2 * max(len(self.requested_digests) - 1, 0)
+        """Each further concurrent slot needs its reference, and the one that replaces it."""
+        return MAX_REFERENCE_COUNT + 2 * (self._max_request_count - 1)
 
     def set_requested_digest(self, digest: str | None, slot: str = "") -> None:
+        if digest is None:
+            self.requested_digests.pop(slot, None)
+            return
         self.requested_digests[slot] = digest
-        if digest and digest in self:
+        self._max_request_count = max(self._max_request_count, len(self.requested_digests))
+        if digest in self:
             self.move_to_end(digest)
 
     def add_blob(self, digest: str, blob: bytes) -> str | None:

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.cache.matrix_memory import check_vector_bytes
 from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, ScanItem, SplitPipeline, SplitSource
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets.fingerprint_cache import FingerprintCache
@@ -98,6 +99,12 @@ class SplitHost:
     def has_failures(self) -> bool:
         return bool(self._logged_failures)
 
+    def release_caches(self) -> None:
+        """Free the matrices and the profiles of its last request. Call it when no part is running."""
+        self._hessians, self._idle_id_steps = _HessianCache(self._create_step()), []
+        self._profiler = self.renewal_anchor = None
+        self._pipeline.release_slot(self._slot)
+
     def select_cached_splits(self, splits: dict[int, tuple[str, Split]]) -> list[int]:
         """Return the keys of those that are in memory, or are being loaded."""
         keys, ages = [], {snapshot: age for age, snapshot in enumerate(self._assignment.snapshots)}
@@ -132,23 +139,33 @@ class SplitHost:
         sources = (source for source in self._pipeline.list_loading_sources() if source.split.part_count == 1)
         return [file for s in sources if s.verification and not s.verification.digest for file in s.files]
 
-    def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey, expected_byte_count: float = 0) -> None:
+    def _allocate_splits(
+        self,
+        sources: dict[int, SplitSource],
+        key: ColumnKey,
+        expected_byte_count: float = 0,
+        vector_byte_count: int = 0,
+    ) -> None:
         snapshots, has_local_steps = self._assignment.snapshots, self._assignment.has_local_steps
         self.columns = key if sources else self.columns
-        self._pipeline.allocate_splits(sources, key, snapshots, self._slot, has_local_steps, expected_byte_count)
+        self._pipeline.allocate_splits(
+            sources, key, snapshots, self._slot, has_local_steps, expected_byte_count, vector_byte_count
+        )
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit], expected_byte_count: float) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = self._decode_columns(request.columns), self._assignment.data_settings
         corrections = attach_id_files(columns.corrections, request.vectors)
+        vector_byte_count = sum(map(len, request.vectors.values()))
         for index, split in splits.items():
             try:
+                check_vector_bytes(vector_byte_count, self._pipeline.memory_limit)
                 sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         key = ColumnKey(settings, columns.names, columns.encoding)
-        self._allocate_splits(sources if request.task else {}, key, expected_byte_count)
+        self._allocate_splits(sources if request.task else {}, key, expected_byte_count, vector_byte_count)
         if request.task:
             self._profiler = None
         else:

@@ -48,6 +48,8 @@ class WorkerService:
         self._new_slots: asyncio.Queue[WorkerSlot] = asyncio.Queue()
         self._leaving_slots: set[str] = set()
         """Those whose sessions hand their splits over."""
+        self._ended_slots: set[str] = set()
+        """Those that have lost their assignments, and keep their requests in case a connection was lost."""
         self._state_changed, self._has_left = asyncio.Event(), asyncio.Event()
         self._refresh: SummaryRefresh | None = None
         self._idle_start_byte_count = 0
@@ -70,6 +72,9 @@ class WorkerService:
         if assignment is not None:
             self._preload = None
             self._stop_refresh()
+            self._ended_slots.discard(slot)
+        else:
+            self._ended_slots.add(slot)
         if not self._get_slot(slot).set_assignment(assignment):
             self._leaving_slots.discard(slot)
         if not self._leaving_slots:
@@ -80,6 +85,8 @@ class WorkerService:
         self._get_slot(allocation.slot).apply_event(lambda session: session.handle_allocation(allocation))
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, slot: str) -> None:
+        if request is not None:
+            self._release_ended_slots()
         self._get_slot(slot).handle_request(request, reference_blob)
 
     def handle_preload(self, preload: Preload) -> None:
@@ -119,6 +126,14 @@ class WorkerService:
             self._new_slots.put_nowait(self._slots[name])
         return self._slots[name]
 
+    def _release_ended_slots(self) -> None:
+        """Other work is about to take their splits and their share of the memory limit."""
+        while self._ended_slots:
+            slot = self._slots[self._ended_slots.pop()]
+            slot.handle_request(None, None)
+            if slot.host:
+                slot.host.release_caches()
+
     async def _run_slots(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -147,6 +162,7 @@ class WorkerService:
         if self._resources.storage.identity.shard is None:
             await run_in_daemon_thread(self._pipeline.prepare_headroom)
         elif self._preload is not None:
+            self._release_ended_slots()
             await self._get_slot(_PRELOAD_SLOT).preload_window(self._preload)
         await self._wait_for_change()
 

@@ -1,0 +1,127 @@
+"""What a worker keeps for its models besides their rows: requests, matrices, references and heap memory."""
+
+import gc
+import tracemalloc
+import weakref
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from detnewton.cache.split_cache import CachedSplit, SplitCache
+from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT, ReferenceCache
+from detnewton.numerics.split_rows import build_split_rows
+from testing.shards import write_shards
+from testing.waiting import wait_until_async
+
+VECTOR_BYTES = 10**7
+
+
+def add_vectors(leader, byte_count):
+    """Give each request a new vector, as the uplink does for a model with ids."""
+    handle_request = leader.worker.handle_request
+
+    def handle_request_with_vectors(request, *arguments):
+        handle_request(replace(request, vectors={"digest": bytes(byte_count)}), *arguments)
+
+    leader.worker.handle_request = handle_request_with_vectors
+
+
+async def test_finished_models_free_their_requests_and_matrices(start_worker, tmp_path):
+    paths, leader, steps = write_shards(tmp_path / "hour", shard_count=2, row_count=200), start_worker(), []
+    add_vectors(leader, VECTOR_BYTES)
+    tracemalloc.start()
+    try:
+        for slot in map("model-{}".format, range(10)):
+            await leader.assign_window("hour", slot=slot)
+            leader.allocate_files()
+            await leader.run_round(paths)
+            steps.append(weakref.ref(leader.worker._slots[slot].host._hessians.step))
+            leader.worker.handle_assignment(None, slot)
+        gc.collect()
+        traces = tracemalloc.take_snapshot().traces
+    finally:
+        tracemalloc.stop()
+
+    assert sum(VECTOR_BYTES <= trace.size < VECTOR_BYTES + 100 for trace in traces) == 1
+    assert [step() is None for step in steps] == [True] * 9 + [False]
+
+
+async def test_retrain_continues_if_its_assignment_returns_after_another_models_request(start_worker, tmp_path):
+    paths, leader = write_shards(tmp_path / "hour", shard_count=2, row_count=200), start_worker()
+    states = []
+    for slot in "first", "second":
+        await leader.assign_window("hour", slot=slot)
+        leader.allocate_files()
+        await leader.run_round(paths)
+        states.append((leader.assignment, leader.tasks, leader.request, leader.point))
+        leader.worker.handle_assignment(None, slot)
+    leader.assignment, leader.tasks, leader.request, leader.point = states[0]
+
+    leader.worker.handle_assignment(leader.assignment, "first")
+    leader.worker.handle_request(leader.request, None, "first")
+
+    await leader.check_answer(paths)
+
+
+async def test_vectors_take_the_memory_of_rows(start_worker, tmp_path, reads):
+    paths = write_shards(tmp_path / "hour", shard_count=12, row_count=10_000)
+    leader = start_worker(memory_limit=2 * VECTOR_BYTES + 5 * 10**6)
+    await leader.assign_window("hour")
+    leader.allocate_files()
+    for _ in range(2):
+        await leader.run_round(paths)
+    assert reads.counts.total() == len(paths)
+
+    add_vectors(leader, VECTOR_BYTES)
+    await leader.run_round(paths)
+
+    assert leader.worker._pipeline._cache.used_byte_count <= 25 * 10**6 // 4
+
+
+async def test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need(start_worker, tmp_path):
+    paths, failures = write_shards(tmp_path / "hour", shard_count=1, row_count=200), {}
+    for memory_limit in 10**8, None:
+        leader = start_worker(memory_limit=memory_limit or failures[0].required_memory_limit)
+        add_vectors(leader, 5 * 10**8)
+        await leader.assign_window("hour")
+        leader.allocate_files()
+        leader.send_request()
+        failures = failures or await wait_until_async(leader.collect_failures)
+
+    assert "memory_limit=100MB: lower max_ids, or raise the limit to 360MB" in failures[0].message
+    await leader.check_answer(paths)
+
+
+@pytest.mark.parametrize("concurrent_count", [1, 5])
+def test_references_are_kept_only_for_as_many_models_as_run_at_once(concurrent_count):
+    references = ReferenceCache()
+    for index in range(100):
+        references.set_requested_digest(None, f"model-{index - concurrent_count}")
+        references.set_requested_digest(f"digest-{index}", f"model-{index}")
+        references.add_blob(f"digest-{index}", b"")
+    assert len(references) == MAX_REFERENCE_COUNT + 2 * (concurrent_count - 1)
+
+
+def test_heap_memory_of_evicted_rows_is_released_before_other_memory_is_reserved(monkeypatch):
+    cache, trimmed_byte_counts = SplitCache(10**9), []
+    monkeypatch.setattr(
+        "detnewton.cache.split_cache.trim_heap", lambda: trimmed_byte_counts.append(cache.used_byte_count)
+    )
+    cached = CachedSplit(None, "hour")
+    with cache.condition:
+        cache.add_chunk(cached, 0, build_split_rows(np.zeros((10**6, 1)), np.zeros(10**6)))
+        cached.chunks.clear()
+        cache.reserve_bytes(10**6, 0)
+    assert trimmed_byte_counts == [0]
+
+
+def test_worker_threads_share_one_heap_arena(tmp_path, start_cluster):
+    """glibc maps each further arena at a multiple of 64 MiB, and reserves the rest of that size without access."""
+    write_shards(tmp_path / "data" / "hour-0", shard_count=8, row_count=2000)
+    cluster = start_cluster(tmp_path / "data", "--workers=1", "--set=worker.thread_count=8", replica_count=1)
+    assert cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0")).state == "published"
+    lines = Path(f"/proc/{cluster.get_process('worker-0').pid}/maps").read_text().splitlines()
+    ranges = [[int(address, 16) for address in line.split()[0].split("-")] for line in lines if " ---p " in line]
+    assert sum(stop % 2**26 == 0 and 2**20 < stop - start < 2**26 for start, stop in ranges) <= 2
