@@ -11,6 +11,7 @@ import pytest
 
 from detnewton.cache import pipeline as pipeline_module
 from detnewton.cache.pipeline import ColumnKey, SplitPipeline, SplitSource
+from detnewton.cache.split_cache import CachedSplit, SplitCache
 from detnewton.datasets.snapshots import find_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
@@ -147,6 +148,50 @@ def test_load_fails_instead_of_exceeding_the_limit_and_succeeds_once_memory_is_f
     pipeline.allocate_splits({}, MODELS["dense"], ["hour-0"], "dense")
 
     assert sum(scan_window(pipeline, "dense", allocate_window(pipeline, "dense", hours))) == hours[0][1]
+
+
+def start_many_models(pipeline, sources, model_count):
+    """Return a scan for each model. The models share their tiles, and each has its own labels and weights."""
+    slots = [f"model-{index}" for index in range(model_count)]
+    with pipeline.start_scans_together():
+        for slot in slots:
+            pipeline.open_slot(slot, 0, ["hour-0"], MODELS["dense"], lambda: None)
+            pipeline.allocate_splits(dict(enumerate(sources)), MODELS["dense"], ["hour-0"], slot)
+        return [pipeline.start_scan(range(len(sources)), slot=slot) for slot in slots]
+
+
+def test_eviction_examines_the_holders_of_shared_tiles_once(tmp_path, monkeypatch):
+    (sources, _), pipeline, indices = write_hour(tmp_path, 0, 10), SplitPipeline(10**9, 2, lambda: None), []
+    for scan in start_many_models(pipeline, sources, 20)[1:]:
+        list(pipeline.read_scan(scan))
+    wait_until(lambda: not pipeline._loads)
+    list_holders = CachedSplit.list_holders
+    monkeypatch.setattr(CachedSplit, "list_holders", lambda *call: indices.append(call[1]) or list_holders(*call))
+
+    with pipeline._condition:
+        assert pipeline._evict_chunks(pipeline._splits, 1, lambda _: True) == 1
+
+    assert len(indices) == FILE_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models run at once, and evict each other's rows")
+def test_models_that_fit_only_in_groups_load_their_rows_once(tmp_path, monkeypatch):
+    def run_rounds(scan):
+        slot = scan.allocation.slot
+        for _ in range(4):
+            list(map(count_clicks, pipeline.read_scan(scan)))
+            scan = pipeline.start_scan(range(FILE_COUNT), slot=slot)
+        pipeline.stop_scan(scan)
+        pipeline.close_slot(slot)
+
+    (sources, _), model_count, indices = write_hour(tmp_path, 0, 10), 20, []
+    add_chunk = SplitCache.add_chunk
+    monkeypatch.setattr(SplitCache, "add_chunk", lambda *call: indices.append(call[2]) or add_chunk(*call))
+    pipeline = SplitPipeline(4 * 10**6, 1, lambda: None)
+    with ThreadPoolExecutor(model_count) as executor:
+        list(executor.map(run_rounds, start_many_models(pipeline, sources, model_count)))
+
+    assert len(indices) == model_count * len({*indices}) * FILE_COUNT
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -21,13 +21,16 @@ def evict_chunks(
     includes_summaries: bool = True,
 ) -> float:
     """Evict chunks that no scan needs until they add up to `byte_count`. Return how many bytes are still missing."""
+    needed_tile_ids: set[int] = set()  # Each retrain would otherwise examine all other holders again.
     for split in splits if byte_count > 0 else ():
         for index in reversed(split.list_evictable_chunks()):
-            if not (includes_summaries or split.cached.chunks[index].stored):
+            tile_id = id(split.cached.chunks[index].stored or split.cached.chunks[index])
+            if tile_id in needed_tile_ids or not (includes_summaries or split.cached.chunks[index].stored):
                 continue
             _, *others = split.cached.list_holders(index)
             holders = [split, *(owners[cached] for cached in others if cached in owners)]
             if not all(may_evict(item.allocation) and index in item.list_evictable_chunks() for item in holders):
+                needed_tile_ids.add(tile_id)
                 continue
             for holder in holders:
                 holder.is_deferred = True
