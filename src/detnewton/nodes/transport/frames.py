@@ -18,6 +18,8 @@ from detnewton.training.retrain.messages import (
 )
 from detnewton.training.scheduler.messages import Allocation
 
+AGE_PARAMETER = "age_ms"
+"""`WorkerJoined.age_seconds`, in whole milliseconds."""
 LAST_RESORT_PARAMETER = "last_resort"
 """In the handshake's query: the worker has no other path, so a relay accepts it even without a link to the leader."""
 LAST_RESORT_DELAY_SECONDS = 2.0
@@ -122,6 +124,10 @@ class UpstreamStalled(msgspec.Struct, frozen=True, tag=True):
     """From a relay to its workers: all of its connections to the leader have stalled."""
 
 
+class UploadPending(msgspec.Struct, frozen=True, tag=True):
+    """From a relay, repeatedly: it has a part of the worker, which waits for a transfer that advances."""
+
+
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
     """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
 
@@ -135,9 +141,11 @@ class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
     worker: str
     site: str
     process_id: str
-    """Unique to the process. Of two processes with one worker name, a hub keeps the one with the larger value."""
+    """Unique to the process. It begins with the process's wall-clock start time."""
     is_standby: bool = False
     """The worker is not subscribed at this relay. The relay repeats the message when that changes."""
+    age_seconds: float | None = None
+    """Since the process started, by monotonic clocks, when the message was sent. Release 0.5.0 omits it."""
 
 
 class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
@@ -145,7 +153,10 @@ class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
 
 
 class WorkerLiveness(msgspec.Struct, frozen=True, tag=True):
-    """A relay reports that a worker has missed its heartbeat, or has sent a frame after a silence. For the status."""
+    """A relay reports that a worker has missed its heartbeat, or has sent bytes after a silence.
+
+    It is repeated while a transfer to or from the worker advances, which holds up the worker's reports.
+    """
 
     worker: str
     is_silent: bool
@@ -186,6 +197,7 @@ DownstreamMessage = (
     | WorkerReplaced
     | EpochStarted
     | UpstreamStalled
+    | UploadPending
     | ReplicaUrls
     | PathMessage
 )
