@@ -10,7 +10,7 @@ A backup without room passes through that reserve in chunks of half its size. A 
 refuted two first versions:
 
 - Evicting a scan's last chunk frees nothing, because the reader's loop variable still refers to it. Loads then waited for
-  the deadlock timeout and exceeded the limit. That chunk is no longer evictable.
+  the deadlock timeout and exceeded the limit. That chunk is evicted only if no running work will free memory.
 - A backup that sized its chunks by the free memory lost that room to primaries in 3 of 100 seeds, after its first chunk
   was taken. It now sizes them by the reserve, unless the whole allocation is expected to fit. 150 seeds pass.
 

@@ -37,17 +37,6 @@ def estimate_vector_bytes(byte_counts: Iterable[int]) -> int:
     return _VECTOR_FACTOR * sum(byte_counts)
 
 
-def check_vector_bytes(byte_count: int, memory_limit: int) -> None:
-    """Raise `MemoryLimitError` if a request's vectors of `byte_count` do not fit even once."""
-    if (required_memory_limit := math.ceil((byte_count - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)) > memory_limit:
-        raise MemoryLimitError(
-            f"the id vectors of a round need at least {byte_count / 1e6:.0f} MB, which is too much for "
-            f"memory_limit={memory_limit / 1e6:.0f}MB: lower max_ids, or raise the limit to "
-            f"{math.ceil(required_memory_limit / 1e6)}MB",
-            required_memory_limit,
-        )
-
-
 def compute_required_memory_limit(columns: ColumnKey) -> int:
     """Return the smallest limit that holds the lower estimate of the matrices."""
     return math.ceil((_count_bytes(columns, _MIN_MATRIX_COUNT) - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)

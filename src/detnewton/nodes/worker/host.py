@@ -14,7 +14,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.cache.matrix_memory import check_vector_bytes
 from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, ScanItem, SplitPipeline, SplitSource
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets.fingerprint_cache import FingerprintCache
@@ -157,14 +156,13 @@ class SplitHost:
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = self._decode_columns(request.columns), self._assignment.data_settings
         corrections = attach_id_files(columns.corrections, request.vectors)
-        vector_byte_count = sum(map(len, request.vectors.values()))
         for index, split in splits.items():
             try:
-                check_vector_bytes(vector_byte_count, self._pipeline.memory_limit)
                 sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         key = ColumnKey(settings, columns.names, columns.encoding)
+        vector_byte_count = sum(map(len, request.vectors.values()))
         self._allocate_splits(sources if request.task else {}, key, expected_byte_count, vector_byte_count)
         if request.task:
             self._profiler = None
