@@ -219,7 +219,7 @@ def test_moved_file_is_read_once_whichever_disk_is_listed_first(first_name, is_r
         retrain.set_files(name, files, is_listed=name == first_name)
     retrain.advance_time()
     retrain.set_files("large", large_files)
-    expected = dict.fromkeys(large_files, ["large"]) | {"s/new-0": ["s", "standby"]}
+    expected = {path: ["large"] for path in large_files} | {"s/new-0": ["s", "standby"]}
     expected |= {"s/new-1": []} if is_rewritten else {}
     assert retrain.get_readers(4, prefix="") == expected
     retrain.set_files("s", FIRST, is_marked=False)
