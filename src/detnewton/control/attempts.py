@@ -17,6 +17,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import publish_attempt
+from detnewton.control.recurring_names import describe_earlier_files, record_new_sites, record_window
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
@@ -52,20 +53,20 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     request, attempt = retrain.request, retrain.attempt
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_recorded = request.publish and record is not None and record.time == request.snapshot.time
-    previous_key = record.previous_key if record and is_recorded and not retrain.allows_older else ""
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
-    if isinstance(listing, FileSet) and record and previous_key:
-        sites = listing.site_keys.keys() & record.previous_site_keys.keys()
-        has_same_sites = bool(sites) and all(listing.site_keys[s] == record.previous_site_keys[s] for s in sites)
-        # Without listed files or a manifest, the key does not depend on the content.
-        if has_same_sites or (listing.snapshot_key == previous_key and (listing.file_count or request.manifest)):
-            listing = f"{request.snapshot.name!r} still has the files of an earlier due time or logical_time"
+    if isinstance(listing, FileSet) and record and is_recorded:
+        if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing)):
+            record_new_sites(draft, retrain, listing)
+            listing = cause
+        else:
+            record_window(draft, retrain, listing)
     if isinstance(listing, str):
         if attempt.files is not None:
             draft.restart_attempt(retrain.id, state=RetrainState.PENDING, files=None, verdicts={}, failed_check=None)
         draft.update_attempt(retrain.id, reason=(SNAPSHOT_WAIT_PREFIX + listing)[:MAX_REASON_LENGTH])
         return
+    listing = replace(listing, file_summaries={})
     if attempt.files is not None:
         if attempt.files.digest == listing.digest and not listing.replaces_version(attempt.files):
             return

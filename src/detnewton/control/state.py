@@ -11,6 +11,7 @@ from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import reserve_columns
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.file_summaries import FileSummary
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState, ServedEvaluation
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
@@ -91,6 +92,8 @@ class FileSet(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The listing has omitted their files."""
     site_keys: dict[str, str] = {}
     """Identifies each site's files of the newest snapshot. Empty unless files belong to sites."""
+    file_summaries: dict[str, dict[str, FileSummary]] = {}
+    """By recurring name and site. They are stored in each `SnapshotRecord`, and not with the attempt."""
     table_version: str | None = None
     """The attempt reads this version of a table, whatever is committed later."""
     unreadable_version: str | None = None
@@ -241,6 +244,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     site_keys: dict[str, str] = {}
     previous_site_keys: dict[str, str] = {}
     """The same two for `FileSet.site_keys`, which a suspension does not change. Only for a name that can recur."""
+    file_summaries: dict[str, FileSummary] = {}
+    """By site: the files that a retrain or its window has last accepted under this name, if the name can recur."""
     published_sites: tuple[str, ...] = ()
     published_time: LogicalTime | None = None
     """Some model in service has had the rows of each of `published_sites` in the snapshot of `published_time`."""

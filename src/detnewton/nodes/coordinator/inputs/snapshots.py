@@ -69,6 +69,8 @@ class FileListing:
     """The earliest modification time."""
     suspended_shards: frozenset[str] | None = None
     """Those of which `entries` omits a file of a suspended site. None if no site is, or in a restored listing."""
+    modification_times_ns: Sequence[int] = ()
+    """Of each of `entries`. Empty in a restored listing, and if the request names the files."""
 
 
 @dataclass(frozen=True)
@@ -241,8 +243,9 @@ class SnapshotInspector:
                 (entry.path, entry.byte_count, file.modification_time_ns if is_local else entry.version)
                 for entry, file in files.items()
             )
-            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
-            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards)
+            times_ns = [file.modification_time_ns or 0 for file in files.values()]
+            start_time_ns = min(times_ns, default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, start_time_ns, suspended_shards, times_ns)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]

@@ -14,9 +14,11 @@ from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.file_summaries import FileSummary, summarize_files
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
-from detnewton.formats.snapshot_pattern import format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, is_wrapping, parse_logical_time
+from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.named_files import resolve_named_files
 from detnewton.nodes.coordinator.inputs.pruning import prune_snapshot
 from detnewton.nodes.coordinator.inputs.series import (
@@ -39,9 +41,10 @@ from detnewton.nodes.coordinator.inputs.table_window import (
     select_recorded_name,
 )
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.names import SUCCESS_MARKER
-from detnewton.validation.ledger import ValidationResult
+from detnewton.readers.stores.locations import resolve_uri
+from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
 
 REMOTE_THREAD_COUNT = 8
 """Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
@@ -50,6 +53,8 @@ LOOKBACK_FACTOR = 2
 
 ValidationResultFinder = Callable[[Catalog], ValidationResult | None]
 """Returns the verdict on an unfit snapshot, or None. It is called outside the event loop."""
+CycleChecker = Callable[[str, int, str, Mapping[str, FileSummary]], str | None]
+"""`describe_other_cycle` for the model's record."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,6 +70,8 @@ class WindowListing:
     """The cause for each older snapshot that was skipped."""
     reusable_snapshots: dict[str, Snapshot]
     """The `cached_snapshots` for a later window with the same marker and weight column."""
+    file_summaries: dict[str, dict[str, FileSummary]]
+    """By name and site, for each of `snapshots`. Empty unless the names can recur."""
     has_cached_snapshots: bool
     finished_at: float
     """Monotonic time."""
@@ -82,6 +89,7 @@ def list_window(
     table_version: str | None = None,
     named_paths: Sequence[str] = (),
     recorded_names: Sequence[str] = (),
+    describe_other_cycle: CycleChecker = lambda *_: None,
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -92,8 +100,11 @@ def list_window(
     config, window_size = apply_label_marker(config, spec.settings), spec.settings.window
     if window_size > 1 and not config.has_root:
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
-    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
     pattern = spec.snapshot_pattern or derive_pattern(spec.snapshot) or ""
+    can_recur = config.has_root and parse_logical_time(pattern, spec.snapshot) is None
+    if can_recur:  # A restored listing has no modification times.
+        cached_snapshots = {name: item for name, item in cached_snapshots.items() if item.files.modification_times_ns}
+    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
     inspector = SnapshotInspector(
         config,
         spec.settings.get_data_settings(),
@@ -164,6 +175,11 @@ def list_window(
     trusts_older = window_size > 1 and config.trust_listing and not log and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
+    summaries: dict[str, dict[str, FileSummary]] = {}
+
+    def prune_files(snapshot: Snapshot) -> Snapshot:
+        """A request's manifest is the coverage denominator as a whole."""
+        return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
 
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
@@ -185,6 +201,12 @@ def list_window(
         if newest.files.entries and not snapshot.files.entries:
             return f"snapshot {name!r} has no data file"
         reusable[name] = snapshot
+        if can_recur:
+            logical_time, selected = find_period_start(pattern, logical_times[name]), prune_files(snapshot)
+            summaries[name] = _summarize_snapshot(inspector.location, selected, spec, logical_time)
+            key = compute_snapshot_key(snapshot.catalog, spec.settings)
+            if snapshot.files.entries and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
+                return cause
         if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
             unreplaced_names.add(name)
         return verdict.cause if verdict else None
@@ -205,20 +227,35 @@ def list_window(
             else:
                 skipped[name] = cause
 
-    def prune_files(snapshot: Snapshot) -> Snapshot:
-        """A request's manifest is the coverage denominator as a whole."""
-        return snapshot if spec.manifest else prune_snapshot(inspector.location, snapshot, spec.settings)
-
+    snapshots = list(map_in_threads(prune_files, [newest, *older], thread_count))
+    if can_recur and spec.logical_time is not None:
+        summaries[spec.snapshot] = _summarize_snapshot(inspector.location, snapshots[0], spec, spec.logical_time)
     return WindowListing(
         spec=spec,
-        snapshots=list(map_in_threads(prune_files, [newest, *older], thread_count)),
+        snapshots=snapshots,
         ages=ages,
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,
         reusable_snapshots=reusable,
+        file_summaries={name: item for name, item in summaries.items() if item and name not in skipped},
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
         finished_at=time.monotonic(),
     )
+
+
+def _summarize_snapshot(
+    location: DataLocation, snapshot: Snapshot, spec: RetrainSpec, logical_time: int
+) -> dict[str, FileSummary]:
+    """Each root's `label_marker` counts as a site of its own, because an earlier cycle's declares nothing final."""
+    files = list(zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False))
+    if marker := spec.settings.label_marker:
+        for prefix, uri in location.get_snapshot_uris(snapshot.catalog.snapshot).items():
+            store, directory = resolve_uri(uri)
+            with translate_read_errors(f"marker {directory}/{marker}"):
+                if file := store.find_file(f"{directory}/{marker}"):
+                    entry = FileEntry(0, "", marker, file.size, False, file.version, prefix + marker)
+                    files.append((entry, file.modification_time_ns or 0))
+    return summarize_files(logical_time, files)
 
 
 def _iterate_older_snapshots(

@@ -1,0 +1,41 @@
+"""Summaries of constant size that show whether two listings of a recurring name share a file."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+import xxhash
+
+from detnewton.formats.codec import encode_value
+from detnewton.formats.splits import FileEntry
+
+MAX_KEY_COUNT = 32
+
+
+class FileSummary(msgspec.Struct, frozen=True, array_like=True):
+    """Of one site's files in the snapshot of `logical_time`."""
+
+    logical_time: int
+    oldest_time_ns: int
+    newest_time_ns: int
+    """The range of their modification times."""
+    keys: tuple[int, ...]
+    """A hash of each file's identity. Empty if there are more than `MAX_KEY_COUNT`."""
+
+    def may_share_file(self, other: "FileSummary") -> bool:
+        """False is certain. True can be wrong only if both sets of files were written during the same period."""
+        if self.newest_time_ns < other.oldest_time_ns or other.newest_time_ns < self.oldest_time_ns:
+            return False
+        return not (self.keys and other.keys and set(self.keys).isdisjoint(other.keys))
+
+
+def summarize_files(logical_time: int, files: Iterable[tuple[FileEntry, int]]) -> dict[str, FileSummary]:
+    """Return a summary by `FileEntry.site`. `files` has each entry with its modification time in nanoseconds."""
+    identities = defaultdict(list)
+    for entry, time_ns in files:
+        identities[entry.site].append((time_ns, entry.path, entry.byte_count, entry.version))
+    summaries = {}
+    for site, items in identities.items():
+        keys = (xxhash.xxh32_intdigest(encode_value(item)) for item in items if len(items) <= MAX_KEY_COUNT)
+        summaries[site] = FileSummary(logical_time, min(items)[0], max(items)[0], tuple(sorted(keys)))
+    return summaries

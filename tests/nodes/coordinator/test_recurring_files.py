@@ -1,0 +1,113 @@
+"""Which files of a recurring name belong to an earlier logical time."""
+
+import itertools
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.control.commands import SetSiteSuspension
+from detnewton.control.draft import StateDraft
+from detnewton.formats.file_summaries import MAX_KEY_COUNT
+from tests.nodes.coordinator.simulated_leader import Case, SimulatedLeader, format_name
+
+SITES = "east", "west"
+
+
+class Pipeline:
+    def __init__(self, directory):
+        self.directory, self.times = directory, itertools.count(1)
+        roots = {site: str(directory / site) for site in SITES}
+        self.leader = SimulatedLeader(Case("site_roots", "marker", "_SUCCESS", "hour=%H", False), {"site_roots": roots})
+
+    def write_files(self, hour, indices=(0,), sites=SITES, time=None):
+        for site in sites:
+            (directory := self.directory / site / format_name("hour=%H", hour)).mkdir(parents=True, exist_ok=True)
+            for name in *(f"part-{index}.parquet" for index in indices), "_SUCCESS":
+                (directory / name).write_bytes(b"r" * (hour + 1))
+                os.utime(directory / name, (time or next(self.times),) * 2)
+
+    async def request_hour(self, hour, **options):
+        """Return the hours of the day in the published window, which is empty while the retrain waits."""
+        await self.leader.submit_request(format_name("hour=%H", hour), hour, **options)
+        listings = await self.leader.publish_windows()
+        return [int(snapshot.catalog.snapshot[-2:]) for listing in listings for snapshot in listing.snapshots]
+
+    async def publish_hours(self, *hours):
+        for hour in hours:
+            self.write_files(hour)
+            assert await self.request_hour(hour)
+
+
+@pytest.fixture
+def pipeline(tmp_path):
+    return Pipeline(tmp_path)
+
+
+@pytest.mark.parametrize("file_count", [2, MAX_KEY_COUNT + 1])
+async def test_one_old_file_delays_the_retrain_unless_the_request_allows_it(pipeline, file_count):
+    pipeline.write_files(5, range(file_count))
+    assert await pipeline.request_hour(5) == [5]
+    pipeline.write_files(29, range(file_count), ["west"])
+    pipeline.write_files(29, range(1, file_count), ["east"])
+    assert await pipeline.request_hour(29) == []
+    assert "logical_time (east): every file must be" in pipeline.leader.state.list_unfinished()[0].attempt.reason
+    assert await pipeline.request_hour(29, allows_older=True) == [5]
+    pipeline.write_files(30)
+    assert await pipeline.request_hour(30) == [6, 5]
+
+
+@pytest.mark.parametrize(("file_count", "time"), [(2, 100), (MAX_KEY_COUNT + 1, 50)])
+async def test_new_files_need_no_later_modification_time(pipeline, file_count, time):
+    pipeline.write_files(5, range(file_count), time=100)
+    assert await pipeline.request_hour(5) == [5]
+    pipeline.write_files(29, range(file_count), time=time)
+    assert await pipeline.request_hour(29) == [5]
+
+
+async def test_window_recognizes_the_files_of_an_hour_that_only_a_window_has_used(pipeline):
+    for hour in 3, 4, 5:
+        pipeline.write_files(hour)
+    assert await pipeline.request_hour(5) == [5, 4, 3]
+    for hour, sites in (27, SITES), (28, ["west"]), (29, SITES):
+        pipeline.write_files(hour, sites=sites)
+    assert await pipeline.request_hour(29) == [5, 3]
+
+
+async def test_window_that_reaches_a_later_hour_does_not_block_its_retrain(pipeline):
+    for hour in 3, 4, 5:
+        pipeline.write_files(hour)
+    assert [(await pipeline.request_hour(hour))[0] for hour in (3, 4, 5)] == [3, 4, 5]
+
+
+async def test_resumed_site_must_replace_the_files_of_an_even_earlier_cycle(pipeline):
+    await pipeline.publish_hours(5)
+    pipeline.leader.apply(SetSiteSuspension("east", True, revision=pipeline.leader.state.revision))
+    pipeline.write_files(29, sites=["west"])
+    assert await pipeline.request_hour(29) == [5]
+    pipeline.leader.apply(SetSiteSuspension("east", False, revision=pipeline.leader.state.revision))
+    pipeline.write_files(53, sites=["west"])
+    assert await pipeline.request_hour(53) == []
+    pipeline.write_files(53, sites=["east"])
+    assert await pipeline.request_hour(53) == [5]
+
+
+async def test_records_without_summaries_compare_the_keys(pipeline):
+    """Release 0.5.0 stores such records."""
+    await pipeline.publish_hours(3, 4, 5)
+    draft = StateDraft(pipeline.leader.state, pipeline.leader.config, 0)
+    records = {name: replace(item, file_summaries={}) for name, item in draft.state.models["default"].snapshots.items()}
+    draft.update_model("default", snapshots=records)
+    pipeline.leader.state = draft.state
+    await pipeline.publish_hours(27)
+    pipeline.write_files(29, sites=["west"])
+    assert await pipeline.request_hour(29) == []
+    pipeline.write_files(29, sites=["east"])
+    assert await pipeline.request_hour(29) == [5, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No retrain has listed the files under their own time")
+async def test_files_of_a_cycle_without_a_retrain_are_not_taken_for_the_next(pipeline):
+    await pipeline.publish_hours(5)
+    pipeline.write_files(29)
+    assert await pipeline.request_hour(53) == []
