@@ -23,6 +23,7 @@ Smaller chunks were not tried: they need a new format, and leave the same fault 
 
 **Test.** `tests/nodes/transport/test_slow_transfers.py` generates sizes and bandwidths for each kind of link. `test_receive_budget.py`.
 
-**Cost.** Protocol version 10. A peer of version 9 gets no cancellation and no `UploadPending`. A connection that really stalls during a
+**Cost.** Protocol version 10. A peer of version 9 gets no cancellation and no `UploadPending`, and under a leader of release 0.5.0 the case still fails.
+A connection that really stalls during a
 long transfer is bypassed later, at the latest by the heartbeat timeout of 20 s. Each read costs one more Python call; not measured. With TLS
 the unit of progress is a record of 16 KiB, so a connection below about 20 kB/s can still change its path at the start of a transfer.

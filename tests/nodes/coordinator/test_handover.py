@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from detnewton.config.coordinator import SnapshotSettings
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.nodes.coordinator.inputs import root_probe
 from detnewton.nodes.coordinator.leadership import handover
 from detnewton.nodes.coordinator.leadership.handover import Reachability
@@ -23,7 +23,7 @@ async def count_probes_until_resignation(monkeypatch, coverage, peer_counts):
 
 def build_leader(served_coverage=1.0, state=None, coverage=0.0):
     """`state` and `coverage` are those of the running retrain, if there is one."""
-    progress = state and SimpleNamespace(state=state, coverage=coverage)
+    progress = state and SimpleNamespace(state=state, coverage=coverage, workers=[])
     leader = Mock(peer_count=1)
     leader.get_live_state.return_value = SimpleNamespace(running={"retrain": progress} if state else {})
     leader.term.state.retrains = {"retrain": Mock(**{"request.settings.minimum_coverage": 0.9})}
@@ -96,6 +96,32 @@ def test_standby_does_not_hide_an_unreachable_designated_worker():
     leader, complete = build_leader(state=RetrainState.DELAYED, coverage=0.5), build_reachability("s", "standby")
     assert find_successor_name("a", leader, {"a": build_reachability("standby"), "b": complete}) == "b"
     assert find_successor_name("a", leader, {"a": build_reachability("s"), "b": complete}) is None
+
+
+@pytest.mark.parametrize(
+    ("silences", "coverage", "should_resign"),
+    [
+        ([True] * 40, 0.5, True),
+        (([True] * 4 + [False] * 6) * 5, 0.5, True),
+        ([True] * 25 + [False] * 60, 0.5, False),
+        (([True] * 20 + [False] * 20) * 3, 0.5, False),
+        ([True] * 60, 0.95, False),
+    ],
+    ids=["lasting", "reconnecting", "stopped_process", "separate_pauses", "sufficient_coverage"],
+)
+async def test_leader_resigns_if_a_connected_worker_stays_silent(monkeypatch, silences, coverage, should_resign):
+    monkeypatch.setattr(handover, "PROBE_INTERVAL_SECONDS", 0)
+    leader, remaining = build_leader(state=RetrainState.DELAYED, coverage=coverage), list(silences)
+    progress = leader.get_live_state().running["retrain"]
+
+    async def fetch_reachability(_probes_roots):
+        state = WorkerState.SILENT if remaining.pop(0) else WorkerState.WORKING
+        progress.workers = [SimpleNamespace(worker="w", state=state)]
+        return dict.fromkeys(["leader", "peer"], Reachability(frozenset(range(2))))
+
+    with pytest.raises(IndexError, match="pop from empty list"):
+        await handover.resign_when_isolated("leader", leader, SimpleNamespace(), fetch_reachability)
+    assert leader.term.end.called == should_resign
 
 
 async def test_terms_grow_while_the_handover_fails_and_are_short_again_later(monkeypatch):

@@ -55,10 +55,10 @@ async def test_slow_upload_crosses_once_and_counts_as_contact(network, topology,
     replica.hub.on_transfer = contacts.extend
 
     worker.submit(hessian)
-    while not replica.get_messages(Submission):
-        await asyncio.sleep(1.5)
-        if not replica.get_messages(Submission):
-            worker.submit(hessian, is_repeat=True)
+    for _ in range(2):
+        await asyncio.sleep(1.2)
+        worker.submit(hessian, is_repeat=True)
+    await wait_until_async(lambda: replica.get_messages(Submission))
     await asyncio.sleep(1)
 
     assert len(worker.assignments) == assignment_count

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.storage.consensus.election import Election
@@ -21,6 +21,8 @@ REQUIRED_PROBE_COUNT = 3
 """Workers that restart reach the replicas at different moments, so one probe proves nothing."""
 PREVENTIVE_PROBE_COUNT = 30
 """While no rows are missing. By then, the peers' connections to a worker that has failed have timed out too."""
+_SILENCE_GAP_PROBE_COUNT = 15
+"""A reconnection interrupts a worker's silence for fewer probes."""
 
 
 class Reachability(msgspec.Struct, frozen=True):
@@ -42,19 +44,47 @@ class _Successor(NamedTuple):
     is_urgent: bool = True
 
 
+class _SilentWorkers:
+    """Finds workers that stay silent for longer than the connections of a stopped process stay open.
+
+    Their path to this replica carries handshakes and heartbeats but not their work, as a path MTU black hole does.
+    """
+
+    def __init__(self) -> None:
+        self._probe_number = 0
+        self._silences: dict[str, tuple[int, int]] = {}
+        """By worker: the numbers of the first and the last probe at which a delayed retrain found it silent."""
+
+    def record_probe(self, leader: Leader) -> None:
+        number = self._probe_number = self._probe_number + 1
+        self._silences = {
+            name: span for name, span in self._silences.items() if number <= span[1] + _SILENCE_GAP_PROBE_COUNT
+        }
+        live = leader.get_live_state(includes_workers=False)
+        for progress in live.running.values() if live else ():
+            for item in progress.workers if progress and progress.state is RetrainState.DELAYED else ():
+                if item.state is WorkerState.SILENT:
+                    self._silences[item.worker] = self._silences.get(item.worker, (number,))[0], number
+
+    def has_lasting_silence(self) -> bool:
+        return any(last - first >= PREVENTIVE_PROBE_COUNT for first, last in self._silences.values())
+
+
 async def resign_when_isolated(
     name: str, leader: Leader, election: Election, fetch_reachability: ReachabilityFetcher
 ) -> None:
     """Runs until it is cancelled. `name` is this replica's. While a handover does not help, the terms grow longer."""
     probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
+    silent_workers = _SilentWorkers()
     while True:
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         successor = None
+        silent_workers.record_probe(leader)
         if term := leader.term:
             replicas = await fetch_reachability(
                 probe_count > 0 or term.lister.is_failing or bool(term.searching_models)
             )
-            successor = _find_successor(name, leader, term, replicas)
+            successor = _find_successor(name, leader, term, replicas, silent_workers.has_lasting_silence())
         probe_count = probe_count + 1 if successor else 0
         stable_count = 0 if successor else stable_count + 1
         # Each of the other replicas may lead for as long before this one's next term.
@@ -71,7 +101,11 @@ async def resign_when_isolated(
 
 
 def _find_successor(
-    own_name: str, leader: Leader, term: LeaderTerm, replicas: Mapping[str, Reachability]
+    own_name: str,
+    leader: Leader,
+    term: LeaderTerm,
+    replicas: Mapping[str, Reachability],
+    has_silent_worker: bool = False,
 ) -> _Successor | None:
     own = replicas[own_name]
     # In this cyclic order, consecutive handovers skip no candidate.
@@ -90,7 +124,11 @@ def _find_successor(
     for key, progress in delayed.items():
         if progress.coverage < term.state.retrains[key].request.settings.minimum_coverage:
             # Only a leader learns a worker's rows. A replica with enough of them has a worker that this one lacks.
-            candidates = (name for name, workers in peers.items() if workers - own.workers)
+            candidates = (
+                name
+                for name, workers in peers.items()
+                if workers - own.workers or (has_silent_worker and workers == own.workers)
+            )
             cause = f"this replica reaches {progress.coverage:.1%} of the rows, and not every worker of "
             return next((_Successor(name, cause + name) for name in candidates), None)
     name = max(peers, key=lambda name: len(peers[name]), default="")
