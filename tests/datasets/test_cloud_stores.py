@@ -2,13 +2,20 @@
 
 import gzip
 import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pytest
 from pyarrow import fs
 
+from detnewton.cluster.ports import HOST
 from detnewton.datasets.snapshots import find_files, list_snapshots
 from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.stores import locations
 from testing.commands import run_command
 from testing.emulators import run_azure_emulator, run_gcs_emulator
 from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
@@ -87,6 +94,29 @@ def test_gcs_object_that_the_server_would_decompress_is_refused(tmp_path, name):
     assert "has Content-Encoding: gzip" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Arrow takes an error document for the last page")
+def test_gcs_listing_page_with_an_error_document_is_an_outage():
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            url, status, content = urlsplit(self.path), 200, {"error": {"code": 503}}
+            if not url.path.endswith("/o"):
+                status, content = 404, {"error": {"code": 404}}
+            elif "pageToken=2" not in url.query:
+                content = {"items": [{"bucket": "clicks", "name": "hour/a.csv", "size": "99"}], "nextPageToken": "2"}
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(content).encode())
+
+    with ThreadingHTTPServer((HOST, 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        query = f"endpoint_override={HOST}:{server.server_port}&scheme=http&retry_limit_seconds=1"
+        try:
+            with pytest.raises(DataUnavailableError):
+                find_files(f"gs://anonymous@clicks/hour?{query}")
+        finally:
+            server.shutdown()
+
+
 def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():
     with run_azure_emulator() as bucket:
         bucket.put_object("hour/a.csv", b"a,label\n1,0\n")
@@ -104,4 +134,15 @@ def test_immediate_rewrite_to_the_same_size_changes_the_version(bucket):
     for index in range(3):
         bucket.put_object("rewritten/a.csv", b"a,label\n%d,0\n" % index)
         versions.add(find_files(bucket.format_uri("rewritten"))[0].version)
+    assert len(versions) == 3
+
+
+@pytest.mark.parametrize("path", ["skewed", "skewed/a.csv"])
+def test_azure_versions_do_not_depend_on_the_local_clock(monkeypatch, path):
+    monkeypatch.setattr(locations, "time", SimpleNamespace(time=lambda: time.time() + 60, sleep=time.sleep))
+    versions = set()
+    with run_azure_emulator() as bucket:
+        for index in range(3):
+            bucket.put_object("skewed/a.csv", b"a,label\n%d,0\n" % index)
+            versions.add(find_files(bucket.format_uri(path))[0].version)
     assert len(versions) == 3
