@@ -2,6 +2,7 @@
 
 import pytest
 
+from detnewton.training.retrain.availability import SplitStatus
 from detnewton.training.scheduler.messages import ShardFingerprints, WorkerProgress
 from tests.training.private_disks import CURRENT, FIRST, TIMING, PrivateDiskRetrain
 
@@ -27,14 +28,14 @@ def measure_exclusion_time(retrain, simulate_step, max_seconds=400):
 @pytest.mark.parametrize(
     ("reading_seconds", "reporting_seconds", "expected_seconds"),
     [
-        (400, 400, None),
-        (40, 400, None),
-        (40, 40, 40 + TIMING.minor_timeout_seconds),
-        (0, 400, TIMING.minor_timeout_seconds),
+        (200, 200, None),
+        (160, 160, 160 + TIMING.minor_timeout_seconds),
+        (0, 400, TIMING.straggler_timeout_seconds + TIMING.minor_timeout_seconds),
     ],
-    ids=["reads", "stops_reading", "stops_reporting", "never_reads"],
+    ids=["reads", "stops_reporting", "never_reads"],
 )
 def test_designated_worker_is_not_silent_while_it_hashes(reading_seconds, reporting_seconds, expected_seconds):
+    """The plan first waits for the fingerprints for the straggler timeout."""
     retrain = PrivateDiskRetrain(is_upper_bound=True)
     retrain.set_files("s", CURRENT, report=ShardFingerprints(FIRST))
 
@@ -42,8 +43,21 @@ def test_designated_worker_is_not_silent_while_it_hashes(reading_seconds, report
         if retrain.now < reporting_seconds:
             send_report(retrain, "s", read_byte_count=int(min(retrain.now, reading_seconds)))
 
-    seconds = measure_exclusion_time(retrain, report_reads)
+    seconds = measure_exclusion_time(retrain, report_reads, max_seconds=200)
     assert seconds == (expected_seconds and pytest.approx(expected_seconds + 5, abs=6))
+
+
+def test_hashing_worker_is_overdue_once_it_has_read_nothing_for_the_straggler_timeout():
+    retrain, statuses = PrivateDiskRetrain(is_upper_bound=True), {}
+    retrain.set_files("s", CURRENT, report=ShardFingerprints(FIRST))
+
+    def report_reads():
+        send_report(retrain, "s", read_byte_count=int(min(retrain.now, 130)))
+        if supervisor := retrain.members.supervisor:
+            statuses[round(retrain.now)] = supervisor.assess_request(retrain.now).statuses[-1]
+
+    measure_exclusion_time(retrain, report_reads, max_seconds=260)
+    assert (statuses[245], statuses[255]) == (SplitStatus.SLOW, SplitStatus.OVERDUE)
 
 
 @pytest.mark.parametrize("transfer_seconds", [0, 30, 200])
