@@ -9,7 +9,7 @@ from detnewton.nodes.transport.hub import Hub
 from detnewton.training.retrain.messages import RejectionReason, Submission
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_request
-from tests.nodes.relay.test_relay import get_sums, start_site
+from tests.nodes.relay.site_setup import get_sums, start_site
 
 
 @pytest.mark.parametrize("early_fields", [{"round_number": 2}, {"digest": "reopened"}])

@@ -9,34 +9,14 @@ import pytest
 from detnewton.formats.settings import Curvature
 from detnewton.training.retrain.messages import Rejection, RejectionReason, Submission
 from detnewton.training.retrain.replay import verify_record
-from detnewton.training.scheduler.messages import Inventory, WorkerProgress
+from detnewton.training.scheduler.messages import WorkerProgress
 from testing.reference import compute_model_gap
 from testing.shards import write_shards
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment, build_inventory, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy
-
-
-async def start_site(network, request, worker_names="abc", reference_blob=None):
-    replica = await network.start_replica()
-    relay_url, _ = network.start_relay("relay", [replica.url])
-    workers = [network.start_scripted_worker(name, [], [relay_url]) for name in worker_names]
-    replica.hub.set_assignment(build_assignment())
-    await wait_until_async(lambda: len(replica.get_messages(Inventory)) == len(workers))
-    for index, name in enumerate(worker_names):
-        replica.hub.send_allocation(build_allocation(name, [index]))
-    replica.hub.set_request(request, reference_blob)
-    for worker in workers:
-        await worker.wait_for_request(request)
-    return replica, workers
-
-
-def get_sums(replica):
-    return [
-        ("".join(entry.worker for entry in submission.contributions), submission.hessian[0])
-        for submission in replica.get_messages(Submission)
-    ]
+from tests.nodes.relay.site_setup import get_sums, start_site
 
 
 async def test_pooled_round_moves_one_reference_and_one_hessian_between_sites(network):
