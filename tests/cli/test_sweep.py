@@ -171,3 +171,18 @@ def test_sweep_and_evaluate_take_raw_categories_and_missing_values(tmp_path):
     assert read_report("sweep", path, *options)["best"]["l2"] == 1e-4
     expected = compute_expected_metrics(columns["label"], Model.load(model_path).predict_proba(columns))
     assert read_report("evaluate", model_path, path) == pytest.approx(expected, rel=1e-9)
+
+
+def test_a_strong_penalty_does_not_shorten_the_window_on_a_cluster(tmp_path, start_cluster):
+    for hour in range(3):
+        path = write_columns(tmp_path / "data" / f"hour-{hour}" / "part.parquet", build_columns(5000, seed=hour))
+        path.with_name("_SUCCESS").touch()
+    cluster = start_cluster(tmp_path / "data", "--workers", 1, replica_count=1)
+    connection = "--state-directory", cluster.state_directory
+    assert run_command("retrain", "hour-2", "--wait", *connection).returncode == 0
+
+    report = read_report("sweep", "--snapshot", "hour-2", "--window", 3, "--l2", "10,1e-4", *connection)
+
+    assert report["best"]["l2"] == 1e-4
+    for candidate in report["candidates"]:
+        assert cluster.client.get_model(candidate["version"]).older_snapshots == ["hour-1", "hour-0"]

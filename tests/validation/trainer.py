@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import decode_value, encode_value
-from detnewton.formats.settings import TrainingSettings, compute_decay
+from detnewton.formats.settings import RetrainSpec, TrainingSettings, compute_decay
 from detnewton.formats.splits import SplitSummary
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.model_builder import build_model
@@ -92,7 +92,8 @@ class Trainer:
     def _run_attempt(self, window, context, is_absent, result):
         settings, names, reference, update = self.settings, window[0].feature_names, None, None
         catalogs = [Catalog(snapshot=f"hour-{hour.number}", shards=[], digest=str(id(hour))) for hour in window]
-        review = start_review(catalogs, settings, names, None, context)
+        spec = RetrainSpec(snapshot=catalogs[0].snapshot, manifest=[], settings=settings, logical_time=window[0].number)
+        review = start_review(catalogs, spec, names, None, context)
         state = create_state(settings, names, initial_model=self.model, published_model=self.model, previous=None)
         state = replace(state, snapshot_query=review.build_query(settings))
         sources = [(age, site, rows) for age, hour in enumerate(window) for site, rows in hour.splits.items()]

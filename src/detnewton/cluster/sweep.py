@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from detnewton.cluster.training import TrainingResult
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.reports import Evaluation
 from detnewton.model import Model
 
@@ -73,19 +73,25 @@ def train_candidates(
 ) -> Iterator[TrainingResult]:
     """Start each candidate from the last one that converged. `run_retrain` takes the fields of a request.
 
-    Raise `DetnewtonError` after the last candidate if the snapshot has changed since the first.
+    Raise `DetnewtonError` after the last candidate if the snapshot or its window has changed since the first.
     """
-    files_digests = set()
+    files_digests, windows = set(), list[set[str]]()
     for penalties in grid:
         # Held-out rows are scored by the workers that answer a round, so a comparison needs all of them in each.
         fields = {**penalties.get_fields(), "minimum_coverage": 1.0, "initial_model": initial_model}
         result = run_retrain(**fields)
         files_digests.add(result.files_digest)
+        windows.append(set(result.model.older_snapshots))
         if result.model.converged:
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")
             initial_model = result.model
         yield result
+    if names := sorted(set.union(*windows) - set.intersection(*windows)):
+        raise DetnewtonError(
+            f"only some candidates' windows have {format_names(names)}, so their held-out rows differ: correct or "
+            "delete those snapshots, or lower --window, and repeat the sweep"
+        )
     if len(files_digests) > 1:
         raise DetnewtonError("the snapshot's data has changed since the first candidate: repeat the sweep")
 

@@ -6,17 +6,15 @@ from detnewton.control.state import LogicalTime, ModelRecord, SnapshotId
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.snapshot_pattern import (
+    find_last_period,
     find_period_start,
     format_snapshot_name,
     get_time_scale,
-    get_unit_seconds,
     is_wrapping,
     matches_pattern,
     parse_logical_time,
 )
 
-_MAX_CYCLE_LENGTH = 10_080
-"""The minutes of a week, which exceed the hours of a year."""
 _MAX_UNIX_TIME = 2**37
 """Within the range of `datetime`."""
 
@@ -62,9 +60,8 @@ def resolve_snapshot(
 
 def find_last_occurrence(pattern: str, name: str, now: float) -> SnapshotId:
     """Return the snapshot of the last period up to `now` that the wrapping `pattern` gives `name`."""
-    times = (int(now) - index * get_unit_seconds(pattern) for index in range(_MAX_CYCLE_LENGTH))
-    time = next((time for time in times if time >= 0 and format_snapshot_name(pattern, time) == name), None)
-    return SnapshotId(name, None if time is None else LogicalTime("", find_period_start(pattern, time)))
+    time = find_last_period(pattern, name, int(now))
+    return SnapshotId(name, None if time is None else LogicalTime("", time))
 
 
 def _select_pattern(name: str, known_patterns: Iterable[str]) -> str:

@@ -138,7 +138,7 @@ class ServedEvaluation(Evaluation, frozen=True, kw_only=True):
     snapshot: str
     weight_sum: float
     is_in_sample: bool
-    """That version was trained on the same files."""
+    """That version was trained on this snapshot, or on the files that it has replaced."""
     is_estimate: bool
     """Some rows were beyond the workers' memory, and their summaries were scored."""
     calibration_bins: list[CalibrationBin]

@@ -13,6 +13,8 @@ from zoneinfo import ZoneInfo
 from detnewton.errors import InputError
 
 LOGICAL_TIME_BITS = 63
+_MAX_CYCLE_LENGTH = 10_080
+"""The minutes of a week, which exceed the hours of a year."""
 _UNIX_TIME_BITS = 33
 """The share of a Unix time in a logical time that also has counters. They divide the other bits equally."""
 _TOKEN = re.compile(r"%(?:\{(?P<zone>[^}]*)\}(?=z)|:(?=z)|[-_0^#]*(?P<width>[0-9]*)[EO]?)(?P<code>.?)|[^%]+", re.DOTALL)
@@ -170,6 +172,12 @@ def find_period_start(pattern: str, unix_time: int) -> int:
         unix_time -= step
     seconds = range(unix_time, unix_time + step + 1)
     return seconds[bisect_left(seconds, True, key=lambda second: format_snapshot_name(pattern, second) == name)]
+
+
+def find_last_period(pattern: str, name: str, unix_time: int) -> int | None:
+    """Return the start of the last period up to `unix_time` that the wrapping `pattern` gives `name`, if any."""
+    times = range(unix_time, -1, -get_unit_seconds(pattern))[:_MAX_CYCLE_LENGTH]
+    return next((find_period_start(pattern, t) for t in times if format_snapshot_name(pattern, t) == name), None)
 
 
 def _format_token(token: _PatternToken, instant: datetime) -> str:

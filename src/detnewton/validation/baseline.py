@@ -1,5 +1,6 @@
 """What a model remembers of its accepted snapshots. It is in the version's entry, so a revert restores it."""
 
+import math
 import zlib
 from collections.abc import Sequence
 
@@ -18,6 +19,15 @@ _SAMPLED_SNAPSHOT_COUNT = 100
 """Before the recent snapshots, every seventh is kept: each hour of the day, over a month. A sale can be that long."""
 
 
+class TrainedSnapshot(msgspec.Struct, frozen=True, array_like=True):
+    """A snapshot in the window of the model in service. Nothing here depends on its files."""
+
+    logical_time: int | None = None
+    """See `Review.logical_times`."""
+    class_weights: tuple[float, float] | None = None
+    """The weight sums of its training rows and of their clicks. They change if other rows are held out."""
+
+
 class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
     """How the model in service was fitted."""
 
@@ -27,6 +37,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """Its clicks over its distinct clicks. None if that was not measured."""
     keys: list[str] = []
     """Of the snapshots of its window."""
+    snapshots: dict[str, TrainedSnapshot] = {}
+    """The same snapshots, by name."""
     row_count: int | None = None
     """`Model.row_count`, which stands in for its volume if `Baseline.is_lost`."""
     mean_terms: np.ndarray | None = None
@@ -80,12 +92,24 @@ def build_unknown_baseline(model: Model) -> Baseline:
     return Baseline(label=model.label, served=ServedFit(row_count=model.row_count), is_lost=True)
 
 
+def add_snapshot_names(baseline: Baseline, model: Model) -> Baseline:
+    """Up to release 0.5.0, only the model names the snapshots of its window."""
+    snapshots = dict.fromkeys([model.snapshot, *model.older_snapshots], TrainedSnapshot())
+    return replace(baseline, served=replace(baseline.served, snapshots=baseline.served.snapshots or snapshots))
+
+
+def has_same_rows(accepted: SnapshotStatistics, added: SnapshotStatistics) -> bool:
+    """Other files have the same rows if the bounds of the click rate are equal, which also depend on the volume."""
+    if accepted.snapshot != added.snapshot:
+        return False
+    return accepted.key == added.key != "" or all(map(math.isclose, accepted.click_rate, added.click_rate))
+
+
 def append_statistics(accepted: Sequence[SnapshotStatistics], added: SnapshotStatistics) -> list[SnapshotStatistics]:
     """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position."""
     number = accepted[-1].number + 1 if accepted else 0
     for index, item in enumerate(accepted):
-        is_same_content = item.key == added.key if item.key else item.click_rate == added.click_rate
-        if item.snapshot == added.snapshot and is_same_content:
+        if has_same_rows(item, added):
             return [*accepted[:index], replace(added, number=item.number), *accepted[index + 1 :]]
     traffic = [*accepted, replace(added, number=number)]
     sampled = [item for item in traffic[:-RECENT_SNAPSHOT_COUNT] if item.number % _SAMPLED_SNAPSHOT_STRIDE == 0]

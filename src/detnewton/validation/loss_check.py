@@ -48,6 +48,10 @@ class LossComparison:
     served: ServedFit
     shared_ages: Collection[int]
     """The snapshots that the model in service was trained on too."""
+    ambiguous_ages: Collection[int]
+    """Those that it may have been trained on. Each bound assumes the case that makes it wider."""
+    changed_holdout_ages: Collection[int]
+    """Those of both kinds whose held-out rows it may have been trained on."""
     volume_ratio: float
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
     input_change: InputChange
@@ -116,7 +120,7 @@ class LossComparison:
         if underfitting := self._bound_underfitting() / current_loss:
             predicted = max(predicted, min(self._measure_change(window, current_loss), underfitting))
         predicted += extrapolation / current_loss
-        lower_bound = self._compute_lower_bound(window, current_loss)
+        lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
         upper_bound = (1 + measured + margin) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
         is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
@@ -137,9 +141,11 @@ class LossComparison:
         parts = {age: values for age, values in self.sums.snapshots.items() if age in ages}
         if not parts or (losses := compute_losses(np.sum(list(parts.values()), axis=0))) is None:
             return -1.0
-        return self._compute_lower_bound(losses, self._estimate_current_loss(parts, losses))
+        return self._compute_lower_bound(parts, losses)
 
-    def _compute_lower_bound(self, losses: Losses, current_loss: float) -> float:
+    def _compute_lower_bound(self, parts: dict[int, np.ndarray], losses: Losses) -> float:
+        current_loss = self._estimate_current_loss(parts, losses)
+        current_loss += self._estimate_served_optimism(parts, self.ambiguous_ages)
         return self._measure_change(losses, current_loss) - self._compute_margin(losses, current_loss)
 
     def _measure_change(self, losses: Losses, current_loss: float) -> float:
@@ -205,9 +211,13 @@ class LossComparison:
     def _estimate_current_loss(self, parts: dict[int, np.ndarray], losses: Losses) -> float:
         """The model in service is optimistic too, on the snapshots that it was trained on."""
         assert losses.current is not None
+        return losses.current + self._estimate_served_optimism(parts, self.shared_ages)
+
+    def _estimate_served_optimism(self, parts: dict[int, np.ndarray], trained_ages: Collection[int]) -> float:
+        """Return the optimism of the model in service on `parts`, if it was trained on `trained_ages`."""
         weights = {age: float(values[:2].sum()) for age, values in parts.items()}
-        shared_share = sum(weight for age, weight in weights.items() if age in self.shared_ages) / sum(weights.values())
-        return losses.current + shared_share * self.served_optimism
+        trained_weight = sum(weight for age, weight in weights.items() if age in trained_ages)
+        return trained_weight / sum(weights.values()) * self.served_optimism
 
     def _compute_margin(self, losses: Losses, current_loss: float) -> float:
         """The optimism varies like a chi-squared statistic, and a difference of two losses with its own root."""
@@ -222,7 +232,9 @@ class LossComparison:
             return change
         ratio = held_out.candidate / held_out.current
         margin = max(ratio, 1.0) / math.sqrt(held_out.effective_click_count)
-        lower_bound, upper_bound = ratio - 1 - margin, (ratio + margin) * intercept_ratio - 1
+        max_optimism = self._estimate_served_optimism(self.sums.snapshots, self.changed_holdout_ages)
+        lower_bound = held_out.candidate / (held_out.current + max_optimism) - 1 - margin
+        upper_bound = (ratio + margin) * intercept_ratio - 1
         expected = change.expected
         # With duplicate rows, the candidate was trained on copies of the held-out ones.
         is_evidence = held_out.effective_click_count >= _MIN_HELD_OUT_CLICK_COUNT and not self.has_duplicates

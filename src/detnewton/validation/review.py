@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import FailedCheck
-from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.formats.snapshot_pattern import find_last_period, is_wrapping
 from detnewton.model.encoding import Encoding, group_feature_names
 from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.statistics.column_modes import ColumnModes, combine_modes
@@ -75,6 +76,8 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
     snapshots: list[str]
     keys: list[str]
+    logical_times: dict[int, int] = {}
+    """The newest snapshot's, if it has one, and those of the older ones if their names recur."""
     snapshot_ages: tuple[int, ...] = ()
     """`RetrainSpec.snapshot_ages`"""
     failed_check: FailedCheck | None = None
@@ -103,6 +106,25 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
+
+    def find_shared_ages(self) -> set[int]:
+        """Return the snapshots that the model in service was trained on, even if their files have been replaced."""
+        same_file_ages = {age for age, key in enumerate(self.keys) if key in self.baseline.served.keys}
+        return same_file_ages | {age for age, has_times in self._match_names().items() if has_times or age > 0}
+
+    def find_ambiguous_ages(self) -> set[int]:
+        """Return those whose files may be a correction or new traffic, because no logical time distinguishes them."""
+        return self._match_names().keys() - self.find_shared_ages()
+
+    def _match_names(self) -> dict[int, bool]:
+        """By the age of each of `ServedFit.snapshots` whose logical time does not differ: whether both are known."""
+        served, matches = self.baseline.served.snapshots, {}
+        for age, name in enumerate(self.snapshots):
+            if name in served:
+                time, served_time = self.logical_times.get(age), served[name].logical_time
+                if not (has_times := None not in (time, served_time)) or time == served_time:
+                    matches[age] = has_times
+        return matches
 
     def _list_ages(self, judged_keys: set[str]) -> list[int]:
         return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
@@ -151,18 +173,28 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         return next((item.sites for item in self.scores.get(age, ()) if item.round_number >= first_round_number), {})
 
 
+def _find_logical_times(names: list[str], spec: RetrainSpec) -> dict[int, int]:
+    if spec.logical_time is None:
+        return {}
+    times, time = {0: spec.logical_time}, spec.logical_time
+    if spec.snapshot_pattern and is_wrapping(spec.snapshot_pattern):
+        for age, name in enumerate(names[1:], 1):
+            if (period_start := find_last_period(spec.snapshot_pattern, name, time)) is not None:
+                times[age] = time = period_start
+    return times
+
+
 def start_review(
     catalogs: list[Catalog],
-    settings: TrainingSettings,
+    spec: RetrainSpec,
     feature_names: list[str],
     encoding: Encoding | None,
     context: ReviewContext,
     input_change: InputChange | None = None,
-    snapshot_ages: tuple[int, ...] = (),
     served_version: int | None = None,
 ) -> Review:
     """`feature_names` are in the optimizer's order."""
-    baseline = context.baseline
+    baseline, settings, names = context.baseline, spec.settings, [catalog.snapshot for catalog in catalogs]
     if context.is_independent or baseline.label not in (None, settings.label):
         baseline, input_change, served_version = Baseline(), None, None
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites).union(context.suspended_sites)
@@ -183,9 +215,10 @@ def start_review(
             column_digest=column_digest,
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),
-        snapshots=[catalog.snapshot for catalog in catalogs],
+        snapshots=names,
         keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
-        snapshot_ages=snapshot_ages,
+        logical_times=_find_logical_times(names, spec),
+        snapshot_ages=spec.snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
         input_change=input_change or InputChange(),

@@ -24,7 +24,7 @@ def evaluate_served_model(review: Review) -> ServedEvaluation | None:
         version=review.served_version,
         snapshot=review.snapshots[0],
         weight_sum=sums.weight_sum,
-        is_in_sample=review.keys[0] in review.baseline.served.keys,
+        is_in_sample=0 in review.find_shared_ages(),
         is_estimate=sums.is_estimate,
         calibration_bins=build_calibration_bins(
             *sums.weight_sum * np.array([non_clicks + clicks, predicted_clicks, clicks])

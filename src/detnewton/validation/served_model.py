@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from detnewton.formats.codec import compute_digest
-from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.model.encoding import Encoding, InputColumn, group_feature_names, list_id_columns
 from detnewton.model.ids.table import encode_table
@@ -32,6 +32,7 @@ class InputChange(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     lacks_coefficients: bool = False
     """No replica has the coefficient file of the model in service."""
     adds_offset: bool = False
+    changes_penalties: bool = False
     parameter_share: float = 0.0
     """The share of the features of the model in service that the retrain lacks."""
 
@@ -106,9 +107,20 @@ def build_served_model(
         has_unknown_mean=has_unknown_mean,
         lacks_coefficients=bool(model.id_fields and not model.ids),
         adds_offset=offset not in (None, model.offset_column),
+        changes_penalties=not _has_same_penalties(model, spec.settings),
         parameter_share=len(set(model.feature_names).difference(feature_names)) / (len(model.feature_names) + 1),
     )
     return ServedModel(projected, tuple(corrections), change, id_files)
+
+
+def _has_same_penalties(model: Model, settings: TrainingSettings) -> bool:
+    """The default `id_l2` follows from the rows, so it is no change of the settings."""
+    has_same_id_l2 = not model.ids or settings.id_l2 in (None, model.ids.l2)
+    return has_same_id_l2 and (model.l2, model.l1, model.standardize) == (
+        settings.l2,
+        settings.l1,
+        settings.standardize,
+    )
 
 
 def _change_features(model: Model, feature_names: list[str], encoding: Encoding | None) -> Model:

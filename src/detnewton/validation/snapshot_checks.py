@@ -24,7 +24,7 @@ from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.statistics.loss_sums import LossField
 from detnewton.optimizer.statistics.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.update import Update
-from detnewton.validation.baseline import ServedFit, append_statistics
+from detnewton.validation.baseline import ServedFit, TrainedSnapshot, append_statistics, has_same_rows
 from detnewton.validation.column_statistics import ColumnStatistics, measure_columns
 from detnewton.validation.contradictions import (
     check_against_peers,
@@ -222,7 +222,9 @@ class _WindowValidator:
         return all(totals.is_complete for age, totals in self._totals.items() if snapshots[age] in self._verdicts)
 
     def _validate_loss_increase(self, comparison: LossComparison, check: FailedCheck) -> None:
-        """A lack of rows is no older snapshot's fault, unless its weights cause it."""
+        """Other settings are no older snapshot's fault. Nor is a lack of rows, unless its weights cause it."""
+        if comparison.input_change.changes_penalties or comparison.input_change.omitted_columns:
+            return
         ages = self._list_unaccepted_ages()
         is_measured = comparison.estimate_change().lower_bound > self._settings.gate_max_loss_increase
         culprits = find_dominant_snapshots(comparison, ages) or (ages if is_measured else [])
@@ -245,9 +247,22 @@ class _WindowValidator:
         return replace(
             self._comparison.summarize_fit() if self._comparison else ServedFit(),
             keys=self._review.keys,
+            snapshots={
+                name: TrainedSnapshot(self._review.logical_times.get(age), self._get_class_weights(age))
+                for age, name in enumerate(self._review.snapshots)
+            },
             mean_terms=self._update.coefficients * moments.means,
             mean_offset=moments.offset_mean + math.log(self._settings.negative_sampling_rate),
         )
+
+    def _get_class_weights(self, age: int) -> tuple[float, float]:
+        totals = self._totals[age].overall if age in self._totals else Totals()
+        return totals.weight_sum, totals.click_weight_sum
+
+    def _has_served_training_rows(self, age: int) -> bool:
+        """Return whether the snapshot holds out the rows that it did for the model in service."""
+        weights = self._baseline.served.snapshots.get(self._review.snapshots[age], TrainedSnapshot()).class_weights
+        return weights is not None and all(map(math.isclose, weights, self._get_class_weights(age)))
 
     def _compare_losses(self) -> LossComparison | None:
         """Return None unless the model has converged, and its scored rows have both labels."""
@@ -259,7 +274,8 @@ class _WindowValidator:
         sums = self._review.losses.get(state.accepted.round_number) or self._review.losses.get(state.round_count)
         if sums is None or (window := compute_losses(np.sum(list(sums.snapshots.values()), axis=0))) is None:
             return None
-        click_count, served_keys = self._window.effective_click_count, set(served.keys)
+        click_count = self._window.effective_click_count
+        shared_ages, ambiguous_ages = self._review.find_shared_ages(), self._review.find_ambiguous_ages()
         row_ratio = served.row_count / self._window.row_count if served.row_count else 1.0
         served_click_count = (self._baseline.effective_click_counts or [row_ratio * click_count])[-1]
         return LossComparison(
@@ -269,7 +285,11 @@ class _WindowValidator:
             parameter_count=update.parameter_count,
             id_parameter_count=update.id_parameter_count,
             served=served,
-            shared_ages={age for age, key in enumerate(self._review.keys) if key in served_keys},
+            shared_ages=shared_ages,
+            ambiguous_ages=ambiguous_ages,
+            changed_holdout_ages={
+                age for age in shared_ages | ambiguous_ages if not self._has_served_training_rows(age)
+            },
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
             input_change=self._review.input_change,
         )
@@ -535,7 +555,7 @@ class _WindowValidator:
             if not checks:
                 added = self._remove_closed_sites(observations[age].summarize_statistics(), age)
                 # Only a published model's newest snapshot adds an offset level. This one may have been rejected.
-                offset = next((item.offset for item in traffic if item.key == added.key), None)
+                offset = next((item.offset for item in traffic if has_same_rows(item, added)), None)
                 traffic = append_statistics(traffic, replace(added, offset=offset))
             else:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)

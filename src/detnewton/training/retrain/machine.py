@@ -449,14 +449,14 @@ class RetrainMachine:
             previous=previous.checkpoint.optimizer if previous else None,
             model_feature_names=feature_names,
         )
-        ages, version = start.spec.snapshot_ages, served.model.version if served.model else None
+        version = served.model.version if served.model else None
         checkpoint = Checkpoint(
             retrain_id=start.retrain_id,
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
             review=start_review(
-                start.window.catalogs, settings, state.feature_names, encoding, context, served.change, ages, version
+                start.window.catalogs, start.spec, state.feature_names, encoding, context, served.change, version
             ),
             attempt=start.attempt,
             encoding=encoding,

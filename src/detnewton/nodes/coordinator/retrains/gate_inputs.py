@@ -5,7 +5,7 @@ from detnewton.formats.reports import FailedCheck
 from detnewton.legacy.gate_baseline import read_checkpoint_baseline
 from detnewton.storage.log.entry import Channel
 from detnewton.storage.log.version_log import ResumeState, VersionLog
-from detnewton.validation.baseline import Baseline, build_unknown_baseline
+from detnewton.validation.baseline import Baseline, add_snapshot_names, build_unknown_baseline
 from detnewton.validation.review import ReviewContext
 
 
@@ -20,7 +20,7 @@ async def read_review_context(
             entry = await log.read_version(model.version)
         assert entry is not None, f"published version {model.version} has no entry"
         stored = Baseline.decode_blob(entry.baseline) if entry.baseline else await read_checkpoint_baseline(log, entry)
-        baseline = stored or build_unknown_baseline(model)
+        baseline = add_snapshot_names(stored or build_unknown_baseline(model), model)
     return ReviewContext(
         baseline=baseline,
         configured_sites=sorted({*config.snapshots.site_roots, *(relay.site for relay in config.relays)}),
