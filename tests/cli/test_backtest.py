@@ -126,3 +126,43 @@ def test_bad_input_exits_2(tmp_path, arguments, message):
     result = run_command("backtest", *arguments, cwd=tmp_path)
     assert result.returncode == 2
     assert message in result.stderr
+
+
+@pytest.mark.parametrize("defect", ["no_label_marker", "staging_directory", "only_markers"])
+def test_a_refused_hour_fails_and_the_next_one_is_scored(tmp_path, defect):
+    paths = write_hours(tmp_path, range(4), row_count=2000)
+    for path in paths:
+        path.with_name("_LABELS_FINAL").touch()
+    directory = paths[2].parent
+    if defect == "no_label_marker":
+        (directory / "_LABELS_FINAL").unlink()
+    elif defect == "staging_directory":
+        (directory / "_SUCCESS").unlink()
+        write_columns(directory / "_temporary" / "part.parquet", build_columns(10))
+    else:
+        paths[2].unlink()
+    options = ["--label-marker=_LABELS_FINAL"] * (defect == "no_label_marker")
+
+    result = run_command("backtest", tmp_path, *options, "--window=2", "--workers=1", "--json")
+
+    assert result.returncode == 1 and "1 of 4 retrains failed" in result.stderr
+    steps = json.loads(result.stdout)["steps"]
+    assert [step["version"] is None for step in steps] == [False, False, True, False]
+    assert "hour-2" in steps[2]["reason"] and steps[3]["scored_snapshot"] == "hour-1"
+    check_metrics(steps[3]["evaluation"], *score_reference(paths[:2], paths[3]))
+
+
+@pytest.mark.parametrize("model_name", ["default", "conversion"])
+def test_a_cluster_orders_the_range_by_the_configured_pattern(tmp_path, start_cluster, model_name):
+    names = ["30-12-2026", "31-12-2026", "01-01-2027"]
+    for path, name in zip(write_hours(tmp_path / "data", range(3), row_count=2000), names, strict=True):
+        path.parent.rename(tmp_path / "data" / name)
+    table = "schedule" if model_name == "default" else f"models.{model_name}.schedule"
+    option = f'--set={table}.snapshot_pattern="%d-%m-%Y"'
+    cluster = start_cluster(tmp_path / "data", "--workers=1", option, replica_count=1)
+    arguments = "backtest", "--model", model_name, "--state-directory", cluster.state_directory, "--json"
+
+    for bounds, expected_names in ([], names), (["--first", names[1]], names[1:]):
+        result = run_command(*arguments, *bounds)
+        assert result.returncode == 0, result.stderr
+        assert [step["snapshot"] for step in json.loads(result.stdout)["steps"]] == expected_names

@@ -106,6 +106,7 @@ class SnapshotListQuery(msgspec.Struct, frozen=True):
     first: Annotated[SnapshotName, Meta(description="List no older snapshot.")] | None = None
     last: Annotated[SnapshotName, Meta(description="List no newer snapshot.")] | None = None
     pattern: Annotated[str, Meta(max_length=200, description="Orders the names; derived by default.")] | None = None
+    model: Annotated[ModelName, Meta(description="Its patterns take precedence over a derived one.")] = DEFAULT_MODEL
 
 
 class VersionListQuery(msgspec.Struct, frozen=True):

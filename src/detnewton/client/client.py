@@ -189,7 +189,7 @@ class Client:
         self, first: str | None = None, last: str | None = None, pattern: str | None = None
     ) -> api.SnapshotList:
         """Return the snapshots in the cluster's root from `first` to `last`, inclusive."""
-        query = {"first": first, "last": last, "pattern": pattern}
+        query = {"first": first, "last": last, "pattern": pattern, **self._model_field}
         return self._pool.read("/v1/snapshots", query).decode(api.SnapshotList)
 
     def cancel_retrain(self, retrain_id: str) -> api.RetrainStatus:

@@ -20,16 +20,16 @@ class BacktestStep(msgspec.Struct, frozen=True, kw_only=True):
     """One snapshot. `scored_snapshot` and `evaluation` describe the earlier model, and the rest its own candidate."""
 
     snapshot: str
-    scored_snapshot: str | None
+    scored_snapshot: str | None = None
     """The newest snapshot that the scored model was trained on."""
-    evaluation: ServedEvaluation | None
-    version: int | None
+    evaluation: ServedEvaluation | None = None
+    version: int | None = None
     """None unless the candidate has converged."""
-    is_rejected: bool
+    is_rejected: bool = False
     """By the release gate. The next snapshot is then scored with the earlier model, as after a failure."""
     reason: str
-    round_count: int
-    coverage: float | None
+    round_count: int = 0
+    coverage: float | None = None
 
 
 class BacktestReport(msgspec.Struct, frozen=True):
@@ -43,7 +43,13 @@ def train_chain(snapshots: Iterable[str], run_candidate: Callable[[str, int], Re
     """`run_candidate` takes a snapshot and a `baseline_version`. Only the first candidate's failure is raised."""
     baseline_version, baseline_snapshot = NO_BASELINE_VERSION, None
     for snapshot in snapshots:
-        status = run_candidate(snapshot, baseline_version)
+        try:
+            status = run_candidate(snapshot, baseline_version)
+        except InputError as error:
+            if baseline_snapshot is None:
+                raise
+            yield BacktestStep(snapshot=snapshot, reason=str(error))
+            continue
         version = status.version if status.state is not RetrainState.FAILED else None
         if version is None and baseline_snapshot is None:
             raise (InputError if status.is_input_error else DetnewtonError)(f"{snapshot}: {status.reason}")

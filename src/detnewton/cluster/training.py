@@ -129,12 +129,19 @@ class SeriesTrainer:
     """Trains candidates of any snapshots of one root. The workers keep their rows between them."""
 
     cluster: LocalCluster
+    root: str
     snapshot_pattern: str | None
 
     def run_candidate(
         self, snapshot: str, baseline_version: int, on_status: Callable[[RetrainStatus], None]
     ) -> RetrainStatus:
-        """Return the final status. The coefficient files of the versions below `baseline_version` are removed."""
+        """Return the final status. The coefficient files of the versions below `baseline_version` are removed.
+
+        Raise `InputError` if `snapshot` has no data file, for which the cluster would wait without a timeout.
+        """
+        from detnewton.cluster.source import describe_source
+
+        describe_source(self.root, snapshot)
         cluster, client = self.cluster, self.cluster.client
 
         def submit_retrain() -> str:
@@ -164,7 +171,7 @@ def open_series_trainer(
     topology = Topology(replica_count=1, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, None) as cluster:
         _start_pool(cluster, source)
-        yield SeriesTrainer(cluster, snapshot_pattern)
+        yield SeriesTrainer(cluster, root, snapshot_pattern)
 
 
 def _build_overrides(

@@ -149,7 +149,12 @@ async def list_snapshots(call: Call) -> web.Response:
     config, query = call.replica.config.snapshots, call.query
     if not config.has_root:
         raise InputError("the cluster has no snapshots.root to list; name the snapshots (--snapshots)")
-    listing = run_in_daemon_thread(list_snapshot_range, create_location(config), query.first, query.last, query.pattern)
+    model = (await call.replica.read_state()).get_model(query.model)
+    schedules = list_schedules(call.replica.config, model, query.model)
+    patterns = list(filter(None, [*(schedule.snapshot_pattern for schedule in schedules), model.pattern]))
+    listing = run_in_daemon_thread(
+        list_snapshot_range, create_location(config), query.first, query.last, query.pattern, patterns
+    )
     try:
         return create_json_response(await asyncio.wait_for(listing, LISTING_TIMEOUT_SECONDS))
     except (DataUnavailableError, TimeoutError) as error:

@@ -1,5 +1,6 @@
 """Listing a range of one series of snapshots. Every function blocks."""
 
+from collections.abc import Iterable
 from itertools import takewhile
 
 from detnewton.api import SnapshotList
@@ -15,12 +16,26 @@ from detnewton.readers.names import validate_name
 
 
 def list_snapshot_range(
-    location: DataLocation, first: str | None, last: str | None, pattern: str | None
+    location: DataLocation, first: str | None, last: str | None, pattern: str | None, known_patterns: Iterable[str] = ()
 ) -> SnapshotList:
-    """Return the snapshots from `first` to `last`, inclusive. Neither bound has to exist."""
+    """Return the snapshots from `first` to `last`, inclusive. Neither bound has to exist.
+
+    `pattern` defaults to the first of `known_patterns` that orders the bounds or, without bounds, any snapshot.
+    """
     for name in (bounds := [name for name in (first, last) if name is not None]):
         validate_name("snapshot", name)
-    if (log := open_table_log(location.root)) and not (pattern or bounds):
+    log = open_table_log(location.root)
+
+    def iterate_series(pattern: str, is_derived: bool = False) -> Iterable[tuple[str, int]]:
+        return iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern, is_derived=is_derived)
+
+    def is_applicable(pattern: str) -> bool:
+        if bounds:
+            return parse_logical_time(pattern, bounds[0]) is not None
+        return not is_wrapping(pattern) and any(iterate_series(pattern))
+
+    pattern = pattern or next(filter(is_applicable, known_patterns), None)
+    if log and not (pattern or bounds):
         raise InputError("the snapshots of a table need a first or a last name, or the pattern (--snapshot-pattern)")
     is_derived = not pattern
     pattern = pattern or (derive_pattern(bounds[0]) if bounds else _derive_root_pattern(location))
@@ -33,8 +48,7 @@ def list_snapshot_range(
     if is_wrapping(pattern):
         raise InputError(f"the names of the pattern {pattern!r} recur, so they have no order; list them (--snapshots)")
     first_time, last_time = (None if name is None else _parse_bound(pattern, name) for name in (first, last))
-    series = iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern, is_derived=is_derived)
-    items = takewhile(lambda item: first_time is None or item[1] >= first_time, series)
+    items = takewhile(lambda item: first_time is None or item[1] >= first_time, iterate_series(pattern, is_derived))
     return SnapshotList([name for name, time in items if last_time is None or time <= last_time][::-1], pattern)
 
 
