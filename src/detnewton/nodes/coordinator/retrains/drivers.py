@@ -8,6 +8,7 @@ from functools import partial
 from detnewton.formats.settings import TimingSettings
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.transport.hub import Hub
+from detnewton.training.retrain.members import Members
 from detnewton.training.retrain.messages import RejectionReason, Submission, WorkerIdentity, get_retrain_id
 from detnewton.training.scheduler.memory_limits import MemoryLimits
 from detnewton.training.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
@@ -28,6 +29,9 @@ class Drivers:
         )
         self._drivers: dict[str, MachineDriver] = {}
         """By slot."""
+        self._sequence_numbers: dict[str, dict[tuple[str, type], int]] = {}
+        """By slot, then by connected worker and message type: the highest `sequence_number` that has arrived."""
+        hub.on_transfer = self._record_transfer
         self.reset()
 
     def reset(self) -> None:
@@ -40,9 +44,11 @@ class Drivers:
         slot = next(name for index in itertools.count() if (name := f"{model}/{index}") not in self._drivers)
         planner = self._planners.setdefault(slot, Planner(slot, self._memory_limits, self._placement))
         self._drivers[slot] = self._create_driver(planner, priority=priority)
+        self._sequence_numbers[slot] = {}
         try:
             yield self._drivers[slot]
         finally:
+            del self._sequence_numbers[slot]
             self._drivers.pop(slot).close()
 
     def connect_worker(self, identity: WorkerIdentity) -> None:
@@ -52,14 +58,31 @@ class Drivers:
     def disconnect_worker(self, identity: WorkerIdentity) -> None:
         if identity.shard is None and self._planners:
             self._memory_limits.record_departure(identity.name)
+        for numbers, message_type in itertools.product(self._sequence_numbers.values(), (Inventory, FingerprintReport)):
+            numbers.pop((identity.name, message_type), None)
         for driver in self._drivers.values():
             driver.add_event(lambda members, _: members.disconnect_worker(identity.name))
+
+    def _record_transfer(self, names: list[str]) -> None:
+        def record_in_members(members: Members, now: float) -> None:
+            for worker in filter(None, map(members.workers.get, names)):
+                worker.record_transfer(now)
+
+        for driver in self._drivers.values():
+            driver.add_event(record_in_members)
 
     def deliver_message(self, message: Inventory | FingerprintReport | WorkerProgress | Submission) -> bool:
         """Return False if its retrain is not running."""
         retrain_id, is_delivered = get_retrain_id(message), False
-        for driver in self._drivers.values():
+        for slot, driver in self._drivers.items():
             if driver.machine and driver.machine.assignment.retrain_id == retrain_id:
-                driver.add_event(lambda members, now: members.handle_message(message, now))
                 is_delivered = True
+                if not isinstance(message, Inventory | FingerprintReport) or self._admit_in_order(slot, message):
+                    driver.add_event(lambda members, now: members.handle_message(message, now))
         return is_delivered
+
+    def _admit_in_order(self, slot: str, message: Inventory | FingerprintReport) -> bool:
+        """Return False if a later message of its worker and type has arrived over another path."""
+        numbers, key = self._sequence_numbers[slot], (message.worker, type(message))
+        numbers[key] = max(numbers.get(key, 0), message.sequence_number)
+        return message.sequence_number in (0, numbers[key])
