@@ -7,6 +7,8 @@ import pytest
 from scipy.special import expit
 
 from testing.retrains import publish_retrain, run_retrain
+from tests.validation.population import Population
+from tests.validation.trainer import Hour, Trainer
 
 ROW_COUNTS = {"dense": 2000, "ids": 20_000}
 """They give both kinds of model an optimism of several percent."""
@@ -141,3 +143,12 @@ def test_a_name_without_a_time_may_be_a_correction_or_new_traffic(cluster):
     status = run_retrain(client, "latest", **SETTINGS["ids"])
     assert measure_loss_increase(client, status.version, "ids") > MAX_LOSS_INCREASE
     assert status.state == "rejected" and not status.served_evaluation.is_in_sample
+
+
+def test_a_rewritten_snapshot_is_accepted_only_once():
+    population, trainer = Population(0, 4, 0.1), Trainer(window=3)
+    hours = [population.draw_hour(5000) for _ in range(4)]
+    trainer.run_retrain(hours[:3])
+
+    assert not trainer.run_retrain([Hour(hour.number, hour.sites) for hour in hours]).violations
+    assert [item.snapshot for item in trainer.baseline.traffic] == [f"hour-{hour.number}" for hour in hours]
