@@ -26,6 +26,7 @@ from detnewton.cache.matrix_memory import (
     check_matrix_bytes,
     compute_required_memory_limit,
     estimate_matrix_bytes,
+    estimate_vector_bytes,
 )
 from detnewton.cache.scans import (
     LoadFailure,
@@ -74,9 +75,21 @@ from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, plan_requests
 from detnewton.readers.system_memory import is_memory_scarce
 
-__all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
+__all__ = [
+    "ColumnKey",
+    "LoadFailure",
+    "Scan",
+    "ScanAbortedError",
+    "ScanItem",
+    "SplitPipeline",
+    "SplitSource",
+    "SplitState",
+]
 
 logger = logging.getLogger(__name__)
+
+ScanItem = tuple[int, SplitSource, SplitRows]
+"""The index and the source of a split, and one of its chunks."""
 
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
@@ -87,6 +100,8 @@ _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
 _STALL_TIMEOUT_SECONDS = 5.0
+_MEMORY_TIMEOUT_SECONDS = 30.0
+"""A pilot, or the evaluation of a stopped scan, holds chunks that no scan accounts for. It ends within this time."""
 _HEADROOM_SHARE = 0.5
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _RESERVE_SHARE = 1 / 16
@@ -170,7 +185,7 @@ class _Load:
 
 
 class SplitPipeline:
-    """Any thread may call the methods, and only `read_scan` blocks.
+    """Any thread may call the methods, and only the reading of a scan blocks.
 
     `on_change` is called in any thread when a split fails and when a scan has finished with one. It must not block.
     """
@@ -197,9 +212,10 @@ class SplitPipeline:
         self._reserve_matrices()
 
     def _reserve_matrices(self) -> None:
-        """Leave the rest of the limit to the cache."""
+        """Also reserve the id vectors, and leave the rest of the limit to the cache."""
         allocations = (item for item in self._allocations.values() if item.has_local_steps and item.is_open)
         byte_count = estimate_matrix_bytes([item.columns for item in allocations if item.columns], self.thread_count)
+        byte_count += estimate_vector_bytes(item.vector_byte_count for item in self._allocations.values())
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
@@ -236,6 +252,13 @@ class SplitPipeline:
             self._get_allocation(slot).is_open = False
             self._condition.notify_all()
 
+    def release_slot(self, slot: str) -> None:
+        """Free what a closed slot keeps for its last request. Its rows stay in the cache."""
+        with self._condition:
+            allocation = self._get_allocation(slot)
+            allocation.set_policy(MemoryPolicy.STREAM, None)
+            allocation.corrections, allocation.vector_byte_count = (), 0
+
     def rank_priority(self, slot: str) -> int:
         """Return how many higher priorities the running retrains have."""
         priority, allocations = self._allocations[slot].priority, list(self._allocations.values())
@@ -257,6 +280,7 @@ class SplitPipeline:
         slot: str = "",
         has_local_steps: bool = True,
         expected_byte_count: float = 0.0,
+        vector_byte_count: int = 0,
     ) -> None:
         """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
@@ -267,6 +291,7 @@ class SplitPipeline:
             allocation = self._get_allocation(slot)
             previous, allocation.splits, allocation.snapshots = allocation.splits, {}, snapshots
             allocation.has_local_steps, allocation.expected_byte_count = has_local_steps, expected_byte_count
+            allocation.vector_byte_count = vector_byte_count
             if columns.encoding or not columns.settings.needs_encoding:  # Otherwise they are being profiled.
                 allocation.columns = columns
             allocation.is_released = allocation.is_suspended = False
@@ -282,11 +307,14 @@ class SplitPipeline:
                 split.cached.adopt_expectation(source)
             for split in allocation.splits.values():
                 split.is_deferred &= not previous
+            previous_limit = self._cache.memory_limit
             self._reserve_matrices()
             self._update_owners()
             for split in previous.values():
                 self._leave_scan(split)
-            self._cache.evict_to_fit(0)  # The matrices may have lowered the cache's limit.
+            if not self._cache.evict_to_fit(0) and self._cache.memory_limit < previous_limit:
+                excess = self._cache.used_byte_count - self._cache.memory_limit
+                self._evict_chunks(reversed(self._splits), excess, lambda item: item.policy is MemoryPolicy.STREAM)
             self._cache.reserve_bytes(0, 0)
             self._start_loads()
 
@@ -400,6 +428,7 @@ class SplitPipeline:
         while not is_memory_scarce():
             with self._condition:
                 target = min(self._row_capacity, round((1 + _HEADROOM_SHARE) * self._count_allocated_bytes()))
+                self._cache.reserve_bytes(0, 0)
                 max_spare_bytes = 0 if self._scans or self._loads else target - self._cache.used_byte_count
             if not self._cache.memory.grow_spare_bytes(max_spare_bytes):
                 return
@@ -459,53 +488,65 @@ class SplitPipeline:
         with self._condition:
             scan.is_aborted, scan.is_evaluating, scan.last_chunk = not scan.is_complete, False, None
             scan.ready.clear()
+            scan.held_chunks.clear()
             self._scans.discard(scan)
             for split in list(scan.splits):
                 scan.remove_split(split)
                 self._trim_speculative_task(split)
             self._start_loads()
 
-    def read_scan(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+    def read_scan(self, scan: Scan) -> Iterator[ScanItem]:
         """Yield each chunk of each of the scan's splits once, with the split's index, or raise `ScanAbortedError`."""
+        return filter(None, self.read_scan_in_batches(scan, holds_chunks=False))
+
+    def read_scan_in_batches(self, scan: Scan, holds_chunks: bool = True) -> Iterator[ScanItem | None]:
+        """As `read_scan`, for a reader that keeps chunks. It must release all of them when it receives None.
+
+        That happens after the last chunk, and instead of a wait for the next one while a load waits for memory.
+        """
+
+        def must_release_chunks() -> bool:
+            return bool(scan.held_chunks) and (scan.is_finished or any(load.needs_memory for load in self._loads))
+
         while True:
             with self._condition:
-                self._condition.wait_for(lambda: scan.is_aborted or scan.is_finished or self._find_chunk(scan))
+                self._condition.wait_for(
+                    lambda: scan.is_aborted or scan.is_finished or self._find_chunk(scan) or must_release_chunks()
+                )
                 if scan.is_aborted:
                     raise ScanAbortedError
-                if (chunk := self._find_chunk(scan)) is None:
+                if (chunk := self._find_chunk(scan)) is None and not scan.held_chunks:
                     scan.is_complete, scan.indices = True, sorted(split.index for split in scan.splits)
                     self.stop_scan(scan)
                     return
-                scan.ready.remove(chunk)
-                if not scan.admit_chunk(*chunk):  # A compaction that began before the scan has replaced it.
-                    self._start_loads()
-                    scan.allocation.on_change()
-                    continue
-                previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
-                self._trim_speculative_task(previous[0] if previous else split)
-                self._condition.notify_all()
-                split.taken_chunks.add(index)
+                items: list[ScanItem | None] = [None]
+                if chunk is not None:
+                    scan.ready.remove(chunk)
+                    if not scan.admit_chunk(*chunk):  # A compaction that began before the scan has replaced it.
+                        self._start_loads()
+                        scan.allocation.on_change()
+                        continue
+                    previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
+                    self._trim_speculative_task(previous[0] if previous else split)
+                    self._condition.notify_all()
+                    split.taken_chunks.add(index)
+                    if holds_chunks:
+                        scan.held_chunks.add(chunk)
+                    items = [(split.index, split.source, split.cached.chunks[index])]
                 scan.is_evaluating = True
-                items = [(split.index, split.source, split.cached.chunks[index])]
             yield items.pop()  # No local variable may keep an evicted chunk in memory.
             with self._condition:
                 if not scan.is_aborted:
                     scan.is_evaluating = False
-                    split.finished_chunks.add(index)
+                    if chunk is None:
+                        scan.last_chunk = None
+                        scan.held_chunks.clear()
+                    else:
+                        split.finished_chunks.add(index)
                     self._trim_speculative_task(split)
                     self._update_finished(split)
 
-    def must_release_chunks(self, scan: Scan) -> bool:
-        """Return whether `scan` would now wait beside other scans, whose loads may need its finished chunks' memory."""
-        with self._condition:
-            return len(self._scans) > 1 and self._find_chunk(scan) is None
-
-    def is_streaming(self, scan: Scan) -> bool:
-        """Return whether a chunk that `scan` has yielded was evicted, so that its consumer must not keep chunks."""
-        with self._condition:
-            return any(not split.taken_chunks <= split.cached.chunks.keys() for split in scan.splits)
-
-    def read_resident_chunks(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+    def read_resident_chunks(self, scan: Scan) -> Iterator[ScanItem]:
         """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it."""
 
         def is_filling() -> bool:
@@ -899,7 +940,8 @@ class SplitPipeline:
             probe_pages(span_pages, partial(self._record_progress, load, 0, 0.0))
         with self._condition:
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
-            self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
+            slot_bytes = min(chunk.row_count * _count_slot_bytes(load.members), row_bytes)
+            self._cache.reserve_bytes(row_bytes - slot_bytes, byte_count - row_bytes + slot_bytes)
             load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
             load.buffer_byte_count = byte_count - row_bytes
         results = {}
@@ -927,21 +969,38 @@ class SplitPipeline:
                     results.clear()
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
-        def evict_to_fit() -> bool:
-            has_memory = self._evict_to_fit(load, row_bytes, buffer_bytes)
-            if has_memory or not (load.retained_byte_count and any(other.is_stalled for other in self._loads)):
-                return has_memory
-            load.retention.close()  # The memory that stalled loads leave may hold only the chunk.
-            return evict_to_fit()
+        """Raise `DataUnavailableError` if memory that cannot be evicted stays in use, as that of a hung read does."""
 
-        load.needs_memory = True
+        def evict_to_fit() -> bool:
+            while not self._evict_to_fit(load, row_bytes, buffer_bytes):
+                if self._evict_idle_chunks(load, row_bytes + buffer_bytes, includes_summaries=bool(deadlock_time)):
+                    continue
+                if not (load.retained_byte_count and (deadlock_time or any(other.is_stalled for other in self._loads))):
+                    return False
+                load.retention.close()  # The remaining memory may hold only the chunk.
+            return True
+
+        load.needs_memory, deadlock_time = True, 0.0
         self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
             # A pinned retrain may not know that memory is full, because its own loads wait behind this one.
             owner = load.get_owner()
-            if self._is_deadlocked() and not (self._wait_for_pinned(owner.allocation) or owner.needs_memory):
+            if not self._is_deadlocked() or self._wait_for_pinned(owner.allocation) or owner.needs_memory:
+                deadlock_time = 0.0
+                continue
+            deadlock_time, byte_count = deadlock_time or time.monotonic(), row_bytes + buffer_bytes
+            if self._cache.evict_to_fit(byte_count):
+                break  # Only the reserve is left.
+            if load.parser_byte_count + byte_count > self._cache.memory_limit:
+                # `check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                 break
+            if time.monotonic() > deadlock_time + _MEMORY_TIMEOUT_SECONDS:
+                raise DataUnavailableError(
+                    f"file {load.cached.path}: its next {byte_count} bytes do not fit in memory_limit="
+                    f"{self.memory_limit}, because {self._cache.used_byte_count} bytes have stayed in use for "
+                    f"{_MEMORY_TIMEOUT_SECONDS:g} s; {sum(other.is_stalled for other in self._loads)} reads are stalled"
+                )
         load.needs_memory, load.progress_time = False, time.monotonic()
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
@@ -1041,6 +1100,10 @@ class SplitPipeline:
         def evict(splits: Iterable[PipelineSplit], byte_count: float) -> float:
             return self._evict_chunks(splits, byte_count, lambda other: other is own or not other.is_pinned)
 
+        def compute_excess() -> int:
+            """Evictions free more than their chunks' bytes if they remove the last references to id dictionaries."""
+            return self._count_allocated_bytes(includes_speculative_tasks=is_speculative) + row_bytes - capacity
+
         self._displace_other_retrains(load, row_bytes, buffer_bytes)
         if not self._compact_to_fit(load, row_bytes, buffer_bytes):
             return False
@@ -1051,7 +1114,7 @@ class SplitPipeline:
             self._compute_capacity(buffer_bytes),
         )
         splits = sorted(self._splits, key=lambda other: (other.allocation is own, -other.allocation.priority))
-        excess: float = self._count_allocated_bytes(includes_speculative_tasks=is_speculative) + row_bytes - capacity
+        excess = compute_excess()
         if excess > 0 and not is_speculative:
             self._wait_for_pinned(own)
             if own.policy is MemoryPolicy.HOLD:
@@ -1074,11 +1137,12 @@ class SplitPipeline:
                 return False
         elif not is_speculative:
             primaries = [other for other in reversed(splits) if not other.source.is_speculative]
-            excess = evict((other for other in primaries if other.scan and other.allocation is own), excess)
+            if evict((other for other in primaries if other.scan and other.allocation is own), excess) < excess:
+                excess = compute_excess()
             if excess > 0 and not any(self._has_unfinished_chunk(other) for other in primaries):
                 for scan in (scan for scan in self._scans if scan.allocation is not own):
                     scan.last_chunk = None  # The last chunks of many scans can fill the memory.
-                excess = evict(primaries, excess)
+                excess = compute_excess() if evict(primaries, excess) < excess else excess
             if excess > 0:
                 return False
             speculative_tasks = (other for other in reversed(splits) if other.source.is_speculative)
@@ -1086,6 +1150,21 @@ class SplitPipeline:
         if not self._cache.evict_to_fit(row_bytes + buffer_bytes):
             self._abandon_expected_splits()
         return self._cache.evict_to_fit(row_bytes + buffer_bytes)
+
+    def _evict_idle_chunks(self, load: _Load, byte_count: int, includes_summaries: bool) -> bool:
+        """If no running work will free memory, evict by all bytes in use. Return whether anything has changed."""
+        split = load.get_owner()
+        if split.needs_memory or not self._is_deadlocked():
+            return False
+        if not includes_summaries and (split.source.is_speculative or not split.scan or self._has_anchor()):
+            return False
+        if scans := [scan for scan in self._scans if scan.last_chunk]:
+            for scan in scans:
+                scan.last_chunk = None
+            return True
+        excess = self._cache.used_byte_count + byte_count - self._cache.memory_limit
+        splits = sorted(self._splits, key=lambda other: other.priority)[::-1]
+        return self._evict_chunks(splits, excess, lambda other: not other.is_pinned, includes_summaries) < excess
 
     def _hold_split(self, split: PipelineSplit) -> None:
         """Report that memory is full. A load that waits for the pilot blocks other retrains, so the pin limits it."""
@@ -1129,14 +1208,16 @@ class SplitPipeline:
     def _has_unfinished_chunk(self, split: PipelineSplit) -> bool:
         loads = (load for load in self._loads if load.reserved_byte_count and split.cached in load.members)
         is_decoding = any(not load.is_stalled for load in loads)
-        return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
+        if split.scan is None:
+            return False
+        return is_decoding or bool(split.scan.held_chunks) or not split.cached.chunks.keys() <= split.finished_chunks
 
     def _is_deadlocked(self) -> bool:
         """Return whether no running work will free memory, which a stalled read may hold."""
         stall_time = time.monotonic() - _STALL_TIMEOUT_SECONDS
         if self._compactor.is_busy:
             return False
-        return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
+        return not any(scan.ready or scan.is_evaluating or scan.held_chunks for scan in self._scans) and not any(
             (load.owner and not load.owner.source.is_speculative) or load.progress_time > stall_time
             for load in self._loads
             if load.reserved_byte_count
@@ -1172,6 +1253,12 @@ class SplitPipeline:
     def _reject_change(self, cached: CachedSplit) -> Exception:
         self._cache.forget_split(cached)
         return DataUnavailableError(f"file {cached.path}: its rows changed since they were first read")
+
+
+def _count_slot_bytes(splits: Iterable[CachedSplit]) -> int:
+    """Return the bytes of one row's id slots. They are on the heap, so they cannot take spare tile pages."""
+    encodings = (cached.key.columns.encoding for cached in splits)
+    return 4 * sum(len(encoding.id_fields or ()) for encoding in encodings if encoding)
 
 
 def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
