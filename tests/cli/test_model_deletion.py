@@ -26,4 +26,6 @@ def test_deleted_model_leaves_the_status_and_can_be_trained_again(tmp_path, star
 
     assert client.wait_for_retrain(client.submit_retrain("hour-0")).version > version
     assert client.get_model().snapshot == "hour-0"
+    for limit in (2, 100):
+        assert [item.snapshot for item in client.list_versions(limit=limit, published_only=True)] == ["hour-0"]
     assert run_command("audit", *connection).returncode == 0

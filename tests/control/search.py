@@ -8,6 +8,7 @@ from typing import NamedTuple
 from detnewton.formats.reports import RetrainState
 from tests.control.concurrent_world import CANDIDATE_TARGET, DEFAULT_TARGET, OTHER_MODEL, OTHER_TARGET, ConcurrentWorld
 from tests.control.expiring_world import DUE_SNAPSHOT, ExpiringWorld
+from tests.control.ordered_world import OrderedWorld
 from tests.control.site_world import SiteWorld
 from tests.control.world import InvariantError, World
 
@@ -21,6 +22,7 @@ THREE_TARGETS = [
     call("submit", "hour-2", model=OTHER_MODEL, label="other"),
 ]
 BOTH_TIMINGS = [{}, {"is_delayed": True}]
+ALL_DELIVERIES = [*BOTH_TIMINGS, {"has_revision": False}]
 
 
 class Scenario(NamedTuple):
@@ -237,6 +239,98 @@ SCENARIOS = {
         ],
         5,
         SiteWorld,
+    ),
+    "ordered repetitions": Scenario(
+        FIRST_HOUR,
+        [
+            *(call("submit", "hour-1", **options) for options in ALL_DELIVERIES),
+            *(call("submit", "hour-1", l2=1.0, **options) for options in ALL_DELIVERIES),
+            call("submit", "hour-3"),
+            call("write_files", "hour-1"),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered follow-ups": Scenario(
+        [call("submit", "hour-1"), call("finish", coverage=0.95)],
+        [
+            *(
+                call("submit", "hour-1", **settings, **timing)
+                for settings in ({}, {"l2": 1.0})
+                for timing in BOTH_TIMINGS
+            ),
+            call("return_data"),
+            call("finish_last"),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered decisions": Scenario(
+        TWO_HOURS,
+        [
+            *(call("republish", index, **timing) for index in (0, 1) for timing in BOTH_TIMINGS),
+            *(
+                call("submit", f"hour-{hour}", allows_older=True, **timing)
+                for hour in (1, 2)
+                for timing in BOTH_TIMINGS
+            ),
+            call("reset_watermark"),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered snapshots": Scenario(
+        [*FIRST_HOUR, call("write_files", "hour-3"), call("set_schedule", True)],
+        [
+            *(call("submit", f"hour-{hour}", **timing) for hour in (2, 3) for timing in BOTH_TIMINGS),
+            call("set_pause", True, is_delayed=True),
+            call("cancel", is_delayed=True),
+            call("set_suspension", True, is_delayed=True),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered deletions": Scenario(
+        [],
+        [
+            *(call("submit", "hour-1", **timing) for timing in BOTH_TIMINGS),
+            *(call("delete_model", **options) for options in ALL_DELIVERIES),
+            call("republish", 0, is_delayed=True),
+            FINISH,
+        ],
+        5,
+        OrderedWorld,
+    ),
+    "ordered pauses": Scenario(
+        [call("set_schedule", True)],
+        [
+            *(call("set_pause", value, **options) for value in (True, False) for options in ALL_DELIVERIES),
+            *(call("set_schedule", False, **options) for options in ALL_DELIVERIES),
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered cancellations": Scenario(
+        [*FIRST_HOUR, call("set_schedule", True), call("run_schedule"), call("set_pause", True)],
+        [
+            *(call("cancel_scheduled", **options) for options in ALL_DELIVERIES),
+            *(call("submit", "hour-2", **timing) for timing in BOTH_TIMINGS),
+            call("set_pause", False),
+            call("run_schedule"),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
+    "ordered suspensions": Scenario(
+        [],
+        [call("set_suspension", value, **options) for value in (True, False) for options in ALL_DELIVERIES],
+        4,
+        OrderedWorld,
     ),
 }
 

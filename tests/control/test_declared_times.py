@@ -1,6 +1,9 @@
 """Requests that state their snapshot's logical time."""
 
+import pytest
+
 from detnewton.control.state import FileSet
+from detnewton.formats.reports import RetrainState
 from tests.control.world import World
 
 
@@ -45,3 +48,33 @@ def test_recurring_name_is_trained_again_if_the_leader_cannot_list_its_files():
     world.list_files = lambda name: FileSet(snapshot_key="configured shards", digest="configured shards")
     for time in 1000, 2000:
         assert world.submit("latest", time=time) and world.finish()
+
+
+HOURS, WRONG_TIME = [f"2027-03-01T0{hour}" for hour in (5, 6, 7)], 2_119_500_000
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+@pytest.mark.parametrize("published_count", [1, 2])
+def test_wrong_time_of_a_failed_request_is_not_applied_to_the_next_one(is_cancelled, published_count):
+    world = World(hours=())
+    for name in HOURS[:published_count]:
+        assert world.write_files(name) and world.submit(name) and world.finish()
+    assert world.write_files(HOURS[1]) and world.submit(HOURS[1], time=WRONG_TIME)
+    assert world.cancel() if is_cancelled else world.finish(RetrainState.FAILED)
+    for name in HOURS[1:]:
+        assert world.write_files(name) and world.submit(name) and world.finish()
+        assert world.get_served_snapshot() == name
+
+
+def test_cancelled_time_of_a_name_without_one_must_be_declared_again():
+    world = World(hours=())
+    assert world.write_files("spring") and world.submit("spring", time=1000) and world.finish()
+    assert world.submit("summer", time=WRONG_TIME) and world.cancel()
+    assert not world.submit("summer") and "--logical-time" in world.refusal
+
+
+def test_cancellation_keeps_a_declared_time_that_is_in_service():
+    world = World(hours=())
+    assert world.write_files(HOURS[0]) and world.submit(HOURS[0], time=WRONG_TIME) and world.finish()
+    assert world.submit(HOURS[0], l2=1.0) and world.cancel()
+    assert world.build_request(HOURS[0]).snapshot.time.value == WRONG_TIME

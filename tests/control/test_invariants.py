@@ -8,6 +8,7 @@ from detnewton.control import (
     admission,
     attempts,
     lifecycle,
+    ordering,
     outcomes,
     planning,
     publication,
@@ -46,10 +47,10 @@ DEFECTS = {
         publication.end_refused_retrains, "allows_older=False, ", "", "restores", "watermark",
     ),
     "a delayed request is accepted": (
-        admission.check_revision, "sorted(changes, reverse=True)", "()", "reverts", "watermark",
+        ordering._iterate_model_changes, "elif requested.request.publish", "elif False", "reverts", "watermark",
     ),
     "a delayed revert is accepted": (
-        publication._check_revision, "model.service_revision", "0", "reverts", "decision",
+        ordering._iterate_model_changes, "old.service_revision", "0", "reverts", "decision",
     ),
     "a cancellation is forgotten": (
         requests.build_retrain, "previous.cancelled_revision", "0", "cancellations", "cancellation",
@@ -70,10 +71,10 @@ DEFECTS = {
         planning.plan_commands, ", paused_names)", ", ())", "schedules", "schedule",
     ),
     "a delayed resumption ends a later pause": (
-        schedule.set_schedule_pause, "schedule.pause_revision or revision is not None", "False", "pauses", "schedule",
+        ordering._iterate_schedule_changes, "old.is_paused != new.is_paused", "False", "pauses", "schedule",
     ),
     "a delayed resumption enables a schedule that was disabled later": (
-        schedule._enable_override, "=command.revision", "=draft.state.revision", "mixed pauses", "schedule",
+        ordering._iterate_schedule_changes, "old.override_revision", "0", "mixed pauses", "schedule",
     ),
     "a queued retrain is not started": (
         planning._plan_running_attempts, "if item.is_r", "if not item.result and item.is_r", "reverts", "progress",
@@ -115,6 +116,39 @@ DEFECTS = {
     ),
     "a snapshot is published again without a site": (
         site_rows.describe_site_loss, "request.publish and", "False and", "suspensions", "site rows",
+    ),
+    "a repetition ends no earlier request": (
+        publication.confirm_request, "min(revisions)", "0", "ordered repetitions", "write order",
+    ),
+    "a requested follow-up ends no earlier request": (
+        publication.confirm_answered_requests, "if is_requested and", "if False and", "ordered follow-ups",
+        "write order",
+    ),
+    "a delayed request replaces a later repetition": (
+        ordering._iterate_replaced_requests, "publication.snapshot == snapshot", "False", "ordered repetitions",
+        "write order",
+    ),
+    "a delayed request is refused after one for an older snapshot": (
+        ordering._iterate_replaced_requests, "other.allows_older or", "True or", "ordered snapshots", "write order",
+    ),
+    "the deletion of an unknown model is not recorded": (
+        lifecycle.delete_model, "state = draft.state", "if command.model not in (state := draft.state).models: return",
+        "ordered deletions", "write order",
+    ),
+    "a publication refuses a deletion": (
+        ordering._find_last_write_revision, "model.decision_revision", "model.service_revision", "ordered deletions",
+        "write order",
+    ),
+    "delayed disabled settings undo a resumption": (
+        ordering._iterate_schedule_changes, "was_enabled and", "False and", "ordered pauses", "write order",
+    ),
+    "the cancellation of a failed retrain needs a revision": (
+        requests.cancel_retrain, "retrain.is_cancelled and", "command.revision is None or", "ordered cancellations",
+        "write order",
+    ),
+    "a delayed resumption ends a later suspension": (
+        ordering._iterate_cluster_changes, "before.site_revisions.get(site, 0)", "0", "ordered suspensions",
+        "write order",
     ),
 }  # fmt: skip
 

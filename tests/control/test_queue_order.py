@@ -42,11 +42,12 @@ def test_repeated_submission_changes_nothing(world, state):
     if state:
         world.finish(state)
     before = world.state
-    assert world.deliver(0) and world.submit("hour-1", has_revision=False) == retrain_id
-    assert world.state == before
-    # With the current revision it is no copy, so it is recorded for the order of writes.
-    assert world.submit("hour-1") == retrain_id
-    assert world.get_attempt(retrain_id) == before.retrains[retrain_id].attempt
+    assert world.deliver(0) and world.state == before
+    # Without an earlier revision it may be no copy, so it is recorded for the order of writes.
+    for has_revision in (False, True):
+        assert world.submit("hour-1", has_revision=has_revision) == retrain_id
+        assert world.get_attempt(retrain_id) == before.retrains[retrain_id].attempt
+        assert world.state.retrains.keys() == before.retrains.keys() and world.version == bool(state)
 
 
 def test_failed_retrain_starts_a_new_attempt_without_its_rounds(world):

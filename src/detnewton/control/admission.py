@@ -1,9 +1,6 @@
 """Whether a retrain may replace the model in service. The same rule holds at its submission and its publication."""
 
-from collections.abc import Iterator
-
 from detnewton.api import ErrorCode
-from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.order import parse_snapshot
 from detnewton.control.site_rows import describe_site_loss
@@ -94,10 +91,10 @@ def describe_refusal(state: ClusterState, retrain: Retrain) -> str | None:
     return refusal or describe_later_request(model, retrain) or describe_site_loss(state, request)
 
 
-def describe_queue_conflict(state: ClusterState, retrain: Retrain) -> str | None:
-    """Return why `retrain` needs `allows_older` to follow the retrains that are about to publish."""
-    others = (other for other in state.list_publishing(retrain.request.model) if other.is_runnable)
-    model, snapshot = state.get_model(retrain.request.model), retrain.request.snapshot
+def describe_queue_conflict(state: ClusterState, request: TrainingRequest) -> str | None:
+    """Return why `request` needs `allows_older` to follow the retrains that are about to publish."""
+    others = (other for other in state.list_publishing(request.model) if other.is_runnable)
+    model, snapshot = state.get_model(request.model), request.snapshot
     if continues_series(model, snapshot) or (model.publication and snapshot.is_newer_than(model.publication.snapshot)):
         others = (other for other in others if other.request.snapshot.is_newer_than(snapshot))
     conflicts = (describe_order_conflict(snapshot, other.request.snapshot) for other in others)
@@ -125,7 +122,7 @@ def check_admission(state: ClusterState, retrain: Retrain) -> None:
         return
     refusal = describe_refusal(state, retrain)
     if not retrain.allows_older:
-        refusal = refusal or describe_queue_conflict(state, retrain) or _describe_time_conflict(state, request)
+        refusal = refusal or describe_queue_conflict(state, request) or _describe_time_conflict(state, request)
     if not retrain.allows_label_change and (last := find_last_queued(state, request.model)):
         refusal = refusal or describe_label_change(request.model, request.settings.label, last.request.settings.label)
     if refusal:
@@ -135,44 +132,3 @@ def check_admission(state: ClusterState, retrain: Retrain) -> None:
 def find_last_queued(state: ClusterState, model_name: str) -> Retrain | None:
     runnable = (retrain for retrain in state.list_publishing(model_name) if retrain.is_runnable)
     return max(runnable, key=lambda retrain: retrain.request_revision, default=None)
-
-
-def check_revision(draft: StateDraft, retrain: Retrain, revision: int | None) -> None:
-    """Raise `ApiError` if the request for `retrain` may undo a change that came after it was sent.
-
-    Without a `revision`, it counts as a copy of the last equal request, and may only move the model forward.
-    """
-    state, request = draft.state, retrain.request
-    model, previous = state.get_model(request.model), state.retrains.get(retrain.id)
-    changes = list(_iterate_undone_changes(state, retrain))
-    if revision is not None:
-        changes.append((model.expired_cancellation_revision, f"a retrain of model {request.model!r} was cancelled"))
-        if request.publish:
-            changes.append((model.decision_revision, f"the published version of model {request.model!r} has changed"))
-    elif request.publish and (describe_rollback(model, request.snapshot) or describe_queue_conflict(state, retrain)):
-        draft.require_revision(None, 0, "a newer snapshot or an operator's choice is published or queued")
-    elif previous is None and not retrain.cancelled_revision:
-        return
-    for change_revision, change in sorted(changes, reverse=True):
-        known_revision = previous.request_revision if revision is None and previous else revision
-        draft.require_revision(known_revision, change_revision, change)
-
-
-def _iterate_undone_changes(state: ClusterState, retrain: Retrain) -> Iterator[tuple[int, str]]:
-    request, model = retrain.request, state.get_model(retrain.request.model)
-    if retrain.cancelled_revision:
-        yield retrain.cancelled_revision, f"retrain {retrain.id} was cancelled"
-    if not request.publish:
-        return
-    for other in state.list_publishing(request.model):
-        if request.snapshot.is_newer_than(other.request.snapshot):
-            is_undone = other.allows_older or other.allows_label_change
-        else:
-            is_undone = other.is_runnable or not other.request.snapshot.is_newer_than(request.snapshot)
-        if is_undone and other.id != retrain.id:
-            yield other.request_revision, f"retrain {other.id} has been submitted"
-    change, publication = f"the published version of model {request.model!r} has changed", model.publication
-    if describe_rollback(model, request.snapshot):
-        yield model.service_revision, change
-    elif publication and publication.snapshot == request.snapshot and publication.retrain_id != retrain.id:
-        yield publication.request_revision, change

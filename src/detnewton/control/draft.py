@@ -17,6 +17,14 @@ MAX_SNAPSHOT_COUNT = 2100
 """For each model. It exceeds the number of snapshots that the largest window looks back."""
 
 
+def is_confirmed_since(revision: int | None, change_revision: int) -> bool:
+    """Return whether a write whose effect is in place was sent before that change, and so has nothing to record.
+
+    Otherwise it counts as a change itself, so that no write that was sent before it can undo what it has confirmed.
+    """
+    return revision is not None and revision < change_revision
+
+
 class StateDraft:
     """Each method replaces `state` by a changed copy, so a refused command leaves no trace."""
 
@@ -31,22 +39,6 @@ class StateDraft:
     def advance_revision(self) -> int:
         self.update_cluster(revision=self.state.revision + 1)
         return self.state.revision
-
-    def require_revision(self, revision: int | None, change_revision: int, change: str) -> None:
-        """Refuse a write that would undo `change`, unless its `revision` is at least `change_revision`."""
-        if revision is None or not change_revision <= revision <= self.state.revision:
-            raise ApiError(
-                ErrorCode.CONFLICT,
-                f"{change}, and this request may be a delayed copy of an earlier one; "
-                f"to apply it now, send it with ?revision={self.state.revision}",
-            )
-
-    def is_informed(self, revision: int | None, change_revision: int) -> bool:
-        """Return whether a write that finds its effect in place is known to have been sent after that change.
-
-        It then counts as a change itself, so that no write that was sent before it can undo what it has confirmed.
-        """
-        return revision is not None and change_revision <= revision <= self.state.revision
 
     def update_model(self, name: str, **changes: Any) -> None:
         models = self.state.models

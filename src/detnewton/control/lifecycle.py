@@ -19,18 +19,12 @@ RECORDED_DELETION_COUNT = 1000
 
 
 def delete_model(draft: StateDraft, command: DeleteModel) -> None:
+    """A model without a record is deleted too, because its first request may still be on its way."""
     state = draft.state
-    if (model := state.models.get(command.model)) is None:
-        return
     if draft.config.get_schedule(command.model).enabled:
         message = f"the configured schedule of model {command.model!r} would train it again: disable that first"
         raise ApiError(ErrorCode.CONFLICT, message)
     retrain_ids = {key for key, retrain in state.retrains.items() if retrain.request.model == command.model}
-    revisions = [state.retrains[key].request_revision for key in retrain_ids]
-    change_revision = max(
-        model.service_revision, model.schedule.override_revision, model.schedule.pause_revision, *revisions
-    )
-    draft.require_revision(command.revision, change_revision, f"model {command.model!r} has been changed")
     models = {name: other for name, other in state.models.items() if name != command.model}
     deletions = state.deletion_revisions | {command.model: draft.advance_revision()}
     if len(deletions) > RECORDED_DELETION_COUNT:

@@ -3,9 +3,11 @@
 from collections import defaultdict
 
 from detnewton.control.draft import StateDraft
+from detnewton.control.order import parse_snapshot
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.formats.snapshot_pattern import is_wrapping
 from detnewton.validation.ledger import ValidationResult, compute_settings_digest
 
 MAX_REASON_LENGTH = 4000
@@ -39,7 +41,40 @@ def finish_attempt(
         _record_sampling(draft, retrain)
         _record_verdict(draft, retrain)
         _record_served_evaluation(draft, retrain)
+        if outcome.state is RetrainState.FAILED and retrain.result is None and _may_have_wrong_time(retrain):
+            _discard_time(draft, retrain.request)
     return retrain
+
+
+def _may_have_wrong_time(failed: Retrain) -> bool:
+    """Return whether it has declared a time that its name contradicts, or that its cancellation has withdrawn."""
+    request, time = failed.request, failed.request.snapshot.time
+    if time is None or (request.pattern and is_wrapping(request.pattern)):
+        return False
+    stated_time = parse_snapshot(request.pattern, request.snapshot.name).time
+    return time != stated_time and (
+        failed.is_cancelled or (stated_time is not None and stated_time.scale == time.scale)
+    )
+
+
+def _discard_time(draft: StateDraft, request: TrainingRequest) -> None:
+    """Return the name's record to the time that it had before `request`, unless another retrain has the same time."""
+    model, name = draft.state.get_model(request.model), request.snapshot.name
+    retrains = sorted(draft.state.retrains.values(), key=lambda item: item.request_revision)
+    valid = [
+        item
+        for item in retrains
+        if item.target == (request.model, True) and (item.converged_attempt or not item.is_finished)
+    ]
+    snapshots = [item.request.snapshot for item in valid] + ([model.publication.snapshot] if model.publication else [])
+    record = model.snapshots.get(name)
+    if record is None or record.time != request.snapshot.time or record.key or request.snapshot in snapshots:
+        return
+    times = [snapshot.time for snapshot in snapshots if snapshot.name == name]
+    time = times[-1] if times else parse_snapshot(request.pattern, name).time
+    if time is not None or not record.previous_key:
+        restored = {"key": record.previous_key, "site_keys": record.previous_site_keys}
+        draft.update_snapshot(request.model, name, time=time, previous_key="", previous_site_keys={}, **restored)
 
 
 def interrupt_attempt(draft: StateDraft, retrain: Retrain, interruption: Interruption, reason: str) -> Retrain:

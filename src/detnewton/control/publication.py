@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from detnewton.api import ErrorCode
 from detnewton.control import admission
 from detnewton.control.commands import ConfirmVersion, OperatorDecision, PublishVersion, ResetWatermark, TrainedVersion
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
 from detnewton.control.order import resolve_snapshot
@@ -43,7 +43,7 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
     )
     served = model.publication
     if served and served.retrain_id == retrain.id and attempt.is_follow_up and not is_rollback:
-        # Like any repetition, a follow-up ends no queued retrain.
+        # A follow-up ends no queued retrain. `confirm_answered_requests` does so for one that a client has requested.
         queued_revisions = (other.request_revision for other in draft.state.list_publishing(request.model))
         publication = replace(publication, request_revision=min([retrain.request_revision, *queued_revisions]))
     if is_rollback:
@@ -55,14 +55,43 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
     end_refused_retrains(draft, request.model)
 
 
+def confirm_request(draft: StateDraft, retrain: Retrain) -> None:
+    """Let the last request for `retrain`, whose model is in service, end the earlier requests that would replace it.
+
+    Those stay whose publication it could replace only with a permission that it lacks.
+    """
+    request, model = retrain.request, draft.state.get_model(retrain.request.model)
+    assert model.publication is not None
+    is_withdrawn = admission.describe_rollback(model, request.snapshot) is not None
+    revisions = [retrain.request_revision]
+    for other in draft.state.list_publishing(request.model):
+        needs_older = is_withdrawn or other.request.snapshot != request.snapshot
+        changes_label = other.request.settings.label != request.settings.label
+        is_protected = needs_older > retrain.allows_older or changes_label > retrain.allows_label_change
+        if is_protected and not other.request.snapshot.is_newer_than(request.snapshot):
+            revisions.append(other.request_revision)
+    if (revision := min(revisions)) > model.publication.request_revision:
+        draft.update_model(request.model, publication=replace(model.publication, request_revision=revision))
+        end_refused_retrains(draft, request.model)
+
+
+def confirm_answered_requests(draft: StateDraft, before: ClusterState) -> None:
+    """Apply `confirm_request` to each retrain in service whose requested attempt has ended since `before`."""
+    for publication in filter(None, (model.publication for model in draft.state.models.values())):
+        old, new = (state.retrains.get(publication.retrain_id) for state in (before, draft.state))
+        if old and new and new.attempt is not old.attempt and new.attempt.state is RetrainState.PUBLISHED:
+            is_requested = old.attempt.origin is not Origin.RETURNED_DATA or new.request_revision > old.request_revision
+            if is_requested and new.request.publish:
+                confirm_request(draft, new)
+
+
 def publish_version(draft: StateDraft, command: PublishVersion) -> None:
     source, model = command.source, draft.state.get_model(command.source.model)
-    retrain = _find_retrain(draft.state, source)
-    _check_revision(draft, command)
+    retrain = find_source_retrain(draft.state, source)
     if command.decision is OperatorDecision.OVERRIDE:
         _check_override(draft.state, source)
     label = admission.get_served_label(model)
-    if source.state is RetrainState.CANDIDATE and label not in (None, source.label):
+    if command.decision is OperatorDecision.PROMOTION and label not in (None, source.label):
         raise ApiError(
             ErrorCode.CONFLICT,
             f"model {source.model!r} predicts the label {label!r}, and candidate version {source.version} predicts "
@@ -70,12 +99,7 @@ def publish_version(draft: StateDraft, command: PublishVersion) -> None:
         )
     if retrain and retrain.attempt.version == source.version and source.state is not RetrainState.PUBLISHED:
         draft.update_retrain(retrain.id, attempt=mark_published(retrain.attempt, command.version))
-    unfinished = draft.state.list_publishing(source.model)
-    before = StateDraft(draft.state, draft.config, draft.now)
     choose_version(draft, source, command.version)
-    for other in unfinished if command.revision is not None else ():
-        if draft.state.retrains[other.id].is_finished and other.attempt.origin is Origin.REQUEST:
-            before.require_revision(command.revision, other.request_revision, f"retrain {other.id} has been submitted")
 
 
 def mark_published(attempt: Attempt, version: int) -> Attempt:
@@ -88,7 +112,7 @@ def mark_published(attempt: Attempt, version: int) -> Attempt:
 
 def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> None:
     """Put a copy of `source` in service as `version`, by an operator's decision."""
-    retrain, (snapshot, pattern) = _find_retrain(draft.state, source), _identify_snapshot(draft.state, source)
+    retrain, (snapshot, pattern) = find_source_retrain(draft.state, source), _identify_snapshot(draft.state, source)
     attempts = (retrain.attempt, retrain.result) if retrain else ()
     files = next((a.files for a in attempts if a and a.rounds and a.rounds[-1].version == source.version), None)
     publication = Publication(
@@ -131,11 +155,9 @@ def _record_chosen_sampling(draft: StateDraft, source: TrainedVersion, publicati
 
 def confirm_version(draft: StateDraft, command: ConfirmVersion) -> None:
     model = draft.state.get_model(command.source.model)
-    if model.publication and model.publication.chosen_version == command.source.version:
-        rollbacks = [retrain for retrain in draft.state.list_publishing(command.source.model) if retrain.allows_older]
-        known_revision = max([model.service_revision, *(retrain.request_revision for retrain in rollbacks)])
-        if draft.is_informed(command.revision, known_revision):
-            _record_decision(draft, command.source.model)
+    is_chosen = model.publication is not None and model.publication.chosen_version == command.source.version
+    if is_chosen and not is_confirmed_since(command.revision, model.decision_revision):
+        _record_decision(draft, command.source.model)
 
 
 def reset_watermark(draft: StateDraft, command: ResetWatermark) -> None:
@@ -146,21 +168,21 @@ def reset_watermark(draft: StateDraft, command: ResetWatermark) -> None:
     time = model.publication.snapshot.time
     times = {time.scale: time.value} if time else {}
     if model.newest_times != times:
-        change = f"the published version of model {command.model!r} has changed"
-        draft.require_revision(command.revision, model.service_revision, change)
         revision = draft.advance_revision()
         draft.update_model(
             command.model, newest_times=times, watermarks=times, service_revision=revision, decision_revision=revision
         )
         draft.update_schedule(command.model, last_snapshot=None)
+    elif not is_confirmed_since(command.revision, model.service_revision):
+        draft.update_model(command.model, service_revision=draft.advance_revision())
 
 
-def _find_retrain(state: ClusterState, source: TrainedVersion) -> Retrain | None:
+def find_source_retrain(state: ClusterState, source: TrainedVersion) -> Retrain | None:
     return state.retrains.get(state.aliases.get(source.retrain_id, source.retrain_id))
 
 
 def _identify_snapshot(state: ClusterState, source: TrainedVersion) -> tuple[SnapshotId, str]:
-    if retrain := _find_retrain(state, source):
+    if retrain := find_source_retrain(state, source):
         return retrain.request.snapshot, retrain.request.pattern
     if source.snapshot_id:
         return source.snapshot_id, source.pattern
@@ -173,28 +195,9 @@ def _identify_snapshot(state: ClusterState, source: TrainedVersion) -> tuple[Sna
     return snapshot, pattern
 
 
-def _check_revision(draft: StateDraft, command: PublishVersion) -> None:
-    """Without a revision, all that is known is that the request was sent after the version that it names."""
-    name, revision = command.source.model, command.revision
-    model = draft.state.get_model(name)
-    if revision is not None:
-        change = f"the published version of model {name!r} has changed since revision {revision}"
-        draft.require_revision(revision, model.service_revision, change)
-    elif name not in draft.state.models:
-        draft.require_revision(None, 0, f"model {name!r} has been deleted")
-    elif model.publication and model.publication.version > command.named_version:
-        change = f"version {model.publication.version} was published after version {command.named_version}"
-        draft.require_revision(None, 0, change)
-    retrain = _find_retrain(draft.state, command.source)
-    # An override names no version, so it may have meant an earlier attempt's model.
-    if command.decision is OperatorDecision.OVERRIDE and retrain and (revision is not None or retrain.result):
-        change = f"retrain {retrain.id} has been submitted again"
-        draft.require_revision(revision, retrain.attempt.queue_position, change)
-
-
 def _check_override(state: ClusterState, source: TrainedVersion) -> None:
     """An override waives the release gate and the watermark, but no other rule."""
-    model, retrain = state.get_model(source.model), _find_retrain(state, source)
+    model, retrain = state.get_model(source.model), find_source_retrain(state, source)
     if (publication := model.publication) is None:
         return
     refusal, snapshot = None, _identify_snapshot(state, source)[0]

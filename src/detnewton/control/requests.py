@@ -6,7 +6,7 @@ from detnewton.api import ErrorCode
 from detnewton.control import admission
 from detnewton.control.attempts import apply_listing, is_in_service, is_settled
 from detnewton.control.commands import CancelRetrain, Listing, StartFollowUp, SubmitRetrain
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
 from detnewton.control.labels import reserve_labels
 from detnewton.control.outcomes import (
@@ -16,6 +16,7 @@ from detnewton.control.outcomes import (
     record_expired_cancellation,
     report_outcome,
 )
+from detnewton.control.publication import confirm_request
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -44,15 +45,15 @@ def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
         allows_label_change=command.allows_label_change,
     )
     if previous and previous.is_finished and is_repetition(state, previous, command):
-        _confirm_publication(draft, previous, command.revision)
+        _confirm_publication(draft, previous, command)
         return
     if previous and previous.request.declared_content != request.declared_content:
-        retrain = _replace_manifest(draft, retrain, previous, command.revision)
+        digests = *previous.replaced_manifests, compute_manifest_digest(previous.request)
+        retrain = replace(retrain, replaced_manifests=digests[-_RECORDED_MANIFEST_COUNT:])
     if previous and not previous.is_finished:
         _merge_request(draft, retrain, previous, command)
     else:
         admission.check_admission(state, retrain)
-        admission.check_revision(draft, retrain, command.revision)
         enqueue_retrain(draft, retrain, command.listing)
 
 
@@ -98,7 +99,7 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
     request, attempt, files = finished.request, finished.attempt, command.listing
     if not isinstance(files, FileSet) or (earlier_files := attempt.files) is None:
         return False
-    if command.revision is not None and command.revision < finished.request_revision:
+    if is_confirmed_since(command.revision, finished.request_revision):
         attempt = replace(attempt, shard_errors={})  # A delayed copy asks for no follow-up.
     if is_settled(state, finished, attempt, files):
         return True
@@ -112,7 +113,7 @@ def is_repetition(state: ClusterState, finished: Retrain, command: SubmitRetrain
             # Other change times alone do not undo a decision or a queued request.
             return bool(rollback or admission.find_last_queued(state, request.model))
     # If it may not run again, only a request with new data has to be told so.
-    return bool(rollback or admission.describe_queue_conflict(state, finished)) and (
+    return bool(rollback or admission.describe_queue_conflict(state, request)) and (
         files.is_restriction_of(earlier_files)
         or (
             files.snapshot_key == earlier_files.snapshot_key
@@ -159,21 +160,12 @@ def _record_time(draft: StateDraft, retrain: Retrain) -> None:
             interrupt_attempt(draft, other, Interruption.SUPERSEDED, f"superseded by retrain {retrain.id}")
 
 
-def _compute_manifest_digest(request: TrainingRequest) -> str:
+def compute_manifest_digest(request: TrainingRequest) -> str:
     return compute_digest(encode_value(request.declared_content))[:16]
 
 
-def _replace_manifest(draft: StateDraft, retrain: Retrain, previous: Retrain, revision: int | None) -> Retrain:
-    if revision is not None or _compute_manifest_digest(retrain.request) in previous.replaced_manifests:
-        subject = "other files" if previous.request.files else "another manifest"
-        change = f"retrain {retrain.id} has been submitted with {subject}"
-        draft.require_revision(revision, previous.request_revision, change)
-    digests = *previous.replaced_manifests, _compute_manifest_digest(previous.request)
-    return replace(retrain, replaced_manifests=digests[-_RECORDED_MANIFEST_COUNT:])
-
-
 def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, command: SubmitRetrain) -> None:
-    """A request that adds nothing, and may be a copy of the one that is being served, keeps that one's revision."""
+    """A request that adds nothing, and was sent before the one that is being served, keeps that one's revision."""
     attempt, files, listing = unfinished.attempt, unfinished.attempt.files, command.listing
     is_requested = attempt.origin is not Origin.RETURNED_DATA
     retrain = replace(
@@ -189,9 +181,8 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
     if isinstance(listing, FileSet) and attempt.verdicts:  # The request was listed without them.
         is_correction &= not listing.has_same_keys(files)
     permissions = [(item.allows_older, item.allows_label_change) for item in (retrain, unfinished)]
-    if has_new_manifest or is_correction or permissions[0] != permissions[1]:
-        admission.check_revision(draft, retrain, command.revision)
-    elif not draft.is_informed(command.revision, unfinished.request_revision):
+    is_unchanged = not (has_new_manifest or is_correction) and permissions[0] == permissions[1]
+    if is_unchanged and is_confirmed_since(command.revision, unfinished.request_revision):
         requested_at = unfinished.requested_at if is_requested else draft.now
         retrain = replace(unfinished, attempt=retrain.attempt, requested_at=requested_at)
     if retrain.request_revision > draft.state.revision:
@@ -205,18 +196,16 @@ def _merge_request(draft: StateDraft, retrain: Retrain, unfinished: Retrain, com
         apply_listing(draft, retrain, listing)
 
 
-def _confirm_publication(draft: StateDraft, retrain: Retrain, revision: int | None) -> None:
-    model = draft.state.get_model(retrain.request.model)
-    publication = model.publication
+def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRetrain) -> None:
+    publication = draft.state.get_model(retrain.request.model).publication
     if not (retrain.request.publish and publication and publication.retrain_id == retrain.id):
         return
-    if draft.is_informed(revision, model.service_revision):
-        draft.update_model(retrain.request.model, service_revision=(current := draft.advance_revision()))
+    if not is_confirmed_since(command.revision, retrain.request_revision):
+        draft.update_model(retrain.request.model, service_revision=(revision := draft.advance_revision()))
         record_attempt_sampling(draft, retrain.request, retrain.attempt)
-        # A repetition ends no queued retrain, so it counts as the latest request only if there is none.
-        if not draft.state.list_publishing(retrain.request.model):
-            draft.update_model(retrain.request.model, publication=replace(publication, request_revision=current))
-            draft.update_retrain(retrain.id, request_revision=current)
+        retrain = draft.update_retrain(retrain.id, request_revision=revision)
+        permissions = {"allows_older": command.allows_older, "allows_label_change": command.allows_label_change}
+        confirm_request(draft, replace(retrain, **permissions))
 
 
 def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
@@ -232,16 +221,14 @@ def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
 def cancel_retrain(draft: StateDraft, command: CancelRetrain) -> None:
     retrain = draft.state.retrains.get(command.retrain.id, command.retrain)
     if retrain.attempt.state is RetrainState.FAILED:
-        if draft.is_informed(command.revision, max(retrain.request_revision, retrain.cancelled_revision)):
-            if retrain.id in draft.state.retrains:
-                draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
-            else:
-                record_expired_cancellation(draft, replace(retrain, cancelled_revision=draft.advance_revision()))
+        if retrain.is_cancelled and is_confirmed_since(command.revision, retrain.cancelled_revision):
+            return
+        if retrain.id in draft.state.retrains:
+            draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
+        elif retrain.request.model in draft.state.models:
+            record_expired_cancellation(draft, replace(retrain, cancelled_revision=draft.advance_revision()))
         return
     if retrain.is_finished:
         raise ApiError(ErrorCode.CONFLICT, f"retrain {retrain.id} is already {retrain.attempt.state}")
-    if retrain.is_resubmitted or command.revision is not None:
-        change = f"retrain {retrain.id} has been submitted again"
-        draft.require_revision(command.revision, retrain.request_revision, change)
     retrain = draft.update_retrain(retrain.id, cancelled_revision=draft.advance_revision())
     report_outcome(draft, interrupt_attempt(draft, retrain, Interruption.CANCELLED, "cancelled by an operator"))

@@ -17,7 +17,7 @@ from detnewton.control.commands import (
     SetSchedule,
     SetSchedulePause,
 )
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
 from detnewton.control.order import parse_snapshot
 from detnewton.control.outcomes import interrupt_attempt, restore_result
@@ -214,17 +214,18 @@ def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> N
         )
 
 
+def compute_override_digest(settings: ScheduleSettings | None) -> str:
+    return compute_digest(encode_value(settings))[:16]
+
+
 def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
-    name, settings, revision = command.model, command.settings, command.revision
-    schedule, digest = draft.state.get_model(name).schedule, compute_digest(encode_value(settings))[:16]
+    name, settings = command.model, command.settings
+    schedule, digest = draft.state.get_model(name).schedule, compute_override_digest(settings)
     effective = settings or draft.config.get_schedule(name)
     try:
         draft.config.snapshots.validate_schedule(effective)
     except ValueError as error:
         raise ApiError(ErrorCode.INVALID_REQUEST, str(error)) from error
-    ends_pause = effective.enabled and schedule.override is not None and not schedule.override.enabled
-    if settings != schedule.override and (revision is not None or ends_pause or digest in schedule.override_digests):
-        draft.require_revision(revision, schedule.override_revision, "the schedule has been changed")
     if effective.enabled:
         _check_label(draft, name)
         _check_pattern(draft, name, effective.snapshot_pattern)
@@ -235,7 +236,7 @@ def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
 
 
 def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
-    name, revision = command.model, command.revision
+    name = command.model
     if name not in (DEFAULT_MODEL, *draft.config.models, *draft.state.models):
         raise ApiError(ErrorCode.NOT_FOUND, f"model {name!r} does not exist")
     schedule = draft.state.get_model(name).schedule
@@ -245,18 +246,14 @@ def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
         schedule.is_paused or any(s.enabled for s in list_schedules(draft.config, draft.state.get_model(name), name))
     ):
         raise ApiError(ErrorCode.CONFLICT, f"model {name!r} has no enabled schedule; it retrains only on request")
-    if command.is_paused == schedule.is_paused:
-        if not draft.is_informed(revision, schedule.pause_revision):
-            return
-    elif schedule.pause_revision or revision is not None:
-        draft.require_revision(revision, schedule.pause_revision, "the schedule has been paused or resumed")
-    draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
+    if command.is_paused != schedule.is_paused or not is_confirmed_since(command.revision, schedule.pause_revision):
+        draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
 
 
 def _enable_override(draft: StateDraft, command: SetSchedulePause, override: ScheduleSettings) -> None:
     """End a pause by `SetSchedule`. If that has stated no other setting, the configured ones apply again."""
     settings = None if override == ScheduleSettings() else replace(override, enabled=True)
-    set_schedule(draft, SetSchedule(command.model, settings, revision=command.revision))
+    set_schedule(draft, SetSchedule(command.model, settings))
 
 
 def is_paused(state: ClusterState, config: DeploymentConfig, retrain: Retrain) -> bool:
@@ -282,7 +279,6 @@ def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> 
 
 def preload_snapshot(draft: StateDraft, command: PreloadSnapshot) -> None:
     state = draft.state
-    if command.snapshot != state.preloaded_snapshot and command.revision is not None:
-        draft.require_revision(command.revision, state.preload_revision, "a snapshot has been preloaded")
-    if command.snapshot != state.preloaded_snapshot or draft.is_informed(command.revision, state.preload_revision):
+    is_preloaded = command.snapshot == state.preloaded_snapshot
+    if not (is_preloaded and is_confirmed_since(command.revision, state.preload_revision)):
         draft.update_cluster(preloaded_snapshot=command.snapshot, preload_revision=draft.advance_revision())

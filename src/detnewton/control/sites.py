@@ -3,7 +3,7 @@
 from detnewton.api import ErrorCode
 from detnewton.control.attempts import SUSPENSION_CHANGE, apply_listing
 from detnewton.control.commands import SetSiteSuspension
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
 from detnewton.control.outcomes import restore_result
 from detnewton.control.site_rows import list_known_sites
@@ -16,7 +16,7 @@ def set_site_suspension(draft: StateDraft, command: SetSiteSuspension) -> None:
     if command.is_suspended == (site in state.suspended_sites):
         if not change_revision:
             _check_site(draft, site)
-        if draft.is_informed(command.revision, change_revision):
+        if not is_confirmed_since(command.revision, change_revision):
             draft.update_cluster(site_revisions=state.site_revisions | {site: draft.advance_revision()})
         return
     sites = tuple(sorted({site}.symmetric_difference(state.suspended_sites)))
@@ -24,8 +24,6 @@ def set_site_suspension(draft: StateDraft, command: SetSiteSuspension) -> None:
         _check_site(draft, site)
         if list_known_sites(draft).issubset(sites):
             raise ApiError(ErrorCode.CONFLICT, f"site {site!r} is the last one that is not suspended")
-    if change_revision or command.revision is not None:
-        draft.require_revision(command.revision, change_revision, f"site {site!r} has been suspended or resumed")
     draft.update_cluster(suspended_sites=sites, site_revisions=state.site_revisions | {site: draft.advance_revision()})
     for retrain in state.list_unfinished():
         if retrain.attempt.origin is Origin.RETURNED_DATA:

@@ -8,6 +8,7 @@ from detnewton.control import (
     attempts,
     commands,
     lifecycle,
+    ordering,
     publication,
     registrations,
     requests,
@@ -50,12 +51,15 @@ _TRANSITIONS: dict[type, Callable[[StateDraft, Any], None]] = {
 
 
 def check_minimum_revision(draft: StateDraft, revision: int | None, model_name: str | None = None) -> None:
+    """A restore and a deletion discard the revisions of earlier changes, so they refuse every earlier write."""
     if revision is None:
         return
-    if revision < (minimum := draft.state.minimum_revision):
-        draft.require_revision(revision, minimum, "the cluster has been restored, or a model deleted")
-    if revision < (minimum := draft.state.deletion_revisions.get(model_name or "", 0)):
-        draft.require_revision(revision, minimum, f"model {model_name!r} has been deleted")
+    if revision > (state := draft.state).revision:
+        raise ordering.create_conflict(state, f"the cluster has not reached revision {revision}")
+    if revision < state.minimum_revision:
+        raise ordering.create_conflict(state, "the cluster has been restored, or a model deleted")
+    if revision < state.deletion_revisions.get(model_name or "", 0):
+        raise ordering.create_conflict(state, f"model {model_name!r} has been deleted")
 
 
 def apply_command(state: ClusterState, command: Command, config: DeploymentConfig, now: float) -> ClusterState:
@@ -66,7 +70,12 @@ def apply_command(state: ClusterState, command: Command, config: DeploymentConfi
         return state
     draft = StateDraft(state, config, now)
     if isinstance(command, ClientCommand):
+        if ordering.is_repeated_deletion(state, command):
+            return state
         check_minimum_revision(draft, command.revision, command.get_model_name())
     _TRANSITIONS[type(command)](draft, command)
+    publication.confirm_answered_requests(draft, state)
+    if isinstance(command, ClientCommand):
+        ordering.check_write_order(state, draft.state, command, config)
     expire_retrains(draft)
     return draft.state

@@ -49,8 +49,5 @@ def forget_workers(draft: StateDraft, command: ForgetWorkers) -> None:
             raise ApiError(ErrorCode.CONFLICT, f"worker {name!r} is connected; stop it first")
         is_selected = (selection.workers is None or name in names) and selection.site in (None, worker.status.site)
         if is_selected and is_disconnected:
-            if command.revision is not None:
-                change = f"worker {name!r} has disconnected since revision {command.revision}"
-                draft.require_revision(command.revision, worker.disconnect_revision, change)
             del remaining[name]
     draft.update_cluster(workers=remaining)

@@ -57,13 +57,13 @@ def test_publication_with_an_outdated_revision_is_refused(start_cluster, data_di
     candidate = client.wait_for_retrain(client.submit_retrain("hour-2", publish=False))
     revision = read_revision(cluster)
     newest = publish_retrain(client, "hour-3")
-    for path, body in [
-        ("models/revert", {"version": first.version}),
-        ("models/promote", {"version": candidate.version}),
-        (f"retrains/{rejected.id}/override", None),
+    for path, body, expected_text in [
+        ("models/revert", {"version": first.version}, f"?revision={read_revision(cluster)}"),
+        ("models/promote", {"version": candidate.version}, f"?revision={read_revision(cluster)}"),
+        (f"retrains/{rejected.id}/override", None, "is older than 'hour-3'"),  # No revision would permit it.
     ]:
         status, answer = send_write(cluster, f"{path}?revision={revision}", body)
-        assert status == 409 and f"?revision={read_revision(cluster)}" in answer["message"]
+        assert status == 409 and expected_text in answer["message"]
     assert client.get_model().version == newest.version
     path, body = f"models/revert?revision={read_revision(cluster)}", {"version": first.version}
     answer = send_write(cluster, path, body)

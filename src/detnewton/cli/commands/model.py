@@ -7,7 +7,7 @@ from detnewton.cli.connection import add_connection_options, add_model_option, c
 from detnewton.cli.model_table import describe_schedule, format_model_table
 from detnewton.cli.options import add_action, add_json_option, parse_positive_integer
 from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
-from detnewton.cli.progress import describe_model, describe_replacement
+from detnewton.cli.progress import describe_model
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -179,6 +179,12 @@ def promote_candidate(arguments: argparse.Namespace) -> None:
 
 def _print_publication(client: Client, model: Model, arguments: argparse.Namespace) -> None:
     """A repeated override or promotion returns the version of the first one, which may have been replaced since."""
-    if (status := client.get_retrain(model.retrain_id)).replaced_by is not None:
-        raise DetnewtonError(describe_replacement(status))
+    name = client.get_retrain(model.retrain_id).model
+    served_version = next((item.published_version for item in client.list_models() if item.name == name), None)
+    if served_version != model.version:
+        successor = f"version {served_version} is" if served_version else f"model {name!r} has none"
+        raise DetnewtonError(
+            f"version {model.version} is no longer in service: {successor}; "
+            f"`detnewton model revert {model.version}` returns to it"
+        )
     print_result(model, f"published {describe_model(model)}", as_json=arguments.json)

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import nullcontext, suppress
+from itertools import takewhile
 
 from aiohttp import hdrs, web
 
@@ -137,13 +138,17 @@ async def get_round(call: Call) -> web.Response:
 
 
 async def list_versions(call: Call) -> web.Response:
+    """The list ends at the model's deletion, because no later entry refers to a version from before it."""
     query: VersionListQuery = call.query
     log, before = call.replica.require_log(), query.before
     entries: list[Entry] = []
     while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
-        listed_entries = (entry for entry in page if not (entry.is_renewal or entry.is_checkpoint))
+        current_entries = list(takewhile(lambda item: not (item.is_removal and item.model_name == query.model), page))
+        listed_entries = (entry for entry in current_entries if not (entry.is_renewal or entry.is_checkpoint))
         own_entries = [entry for entry in listed_entries if entry.model_name == query.model]
         entries += [entry for entry in own_entries if entry.is_published or not query.published]
+        if len(current_entries) < len(page):
+            break
         state = page[-1].get_state(query.model)
         before = min(page[-1].version, 1 + (state.published_version if query.published else state.get_newest_version()))
     return create_json_response(VersionList([await describe_version(log, entry) for entry in entries[: query.limit]]))

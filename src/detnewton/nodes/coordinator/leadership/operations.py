@@ -108,7 +108,9 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
         served = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
         if served is not None and served.is_operator_choice and served.source_version in (version, entry.version):
             return await _confirm_copy(term, served, revision)
-        return await _publish_copy(term, OperatorDecision.REVERT, entry, revision)
+        is_promotion = entry.is_candidate and not await term.log.read_republished_version(entry.version)
+        decision = OperatorDecision.PROMOTION if is_promotion else OperatorDecision.REVERT
+        return await _publish_copy(term, decision, entry, revision)
 
 
 async def prune_coefficients(term: LeaderTerm, before: int, revision: int | None) -> tuple[int, int]:
