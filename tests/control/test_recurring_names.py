@@ -1,12 +1,12 @@
 """The order of requests and of scheduled retrains whose names recur."""
 
 import pytest
+from msgspec.structs import replace
 
-from detnewton.control.commands import ResetWatermark
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import YIELD_SECONDS, Activity
 from detnewton.formats.reports import RetrainState
-from tests.control.schedule_world import ScheduleWorld, format_hour
+from tests.control.schedule_world import ScheduleWorld, compute_unix_time, format_hour
 
 
 def publish_scheduled_hour(hour, lag_hours=0, **settings):
@@ -170,16 +170,49 @@ def test_waiting_retrain_of_a_leader_whose_clock_was_ahead_never_publishes():
     assert world.get_attempt(future_id).interruption == "superseded"
 
 
-def test_publication_by_a_leader_whose_clock_was_ahead_needs_a_rollback_and_a_reset():
+def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead():
     world = publish_scheduled_hour(365 * 24 + 3)
-    with pytest.raises(ApiError, match="--allow-older"):
-        world.fire_due_time(4)
-    world.request_hour(4, allows_older=True)
-    world.finish()
-    with pytest.raises(ApiError, match="reset-watermark"):
-        world.fire_due_time(5)
-    world.apply(ResetWatermark("default", revision=world.state.revision))
-    assert world.publish_due_time(5) == "hour-05"
+    assert [world.publish_due_time(hour) for hour in (4, 5)] == ["hour-04", "hour-05"]
+
+
+@pytest.mark.parametrize("state", ["running", "published", "reverted"])
+@pytest.mark.parametrize("offset_hours", [5, 24, 1000])
+@pytest.mark.parametrize("pattern", ["hour-%H", "latest"])
+def test_schedule_publishes_only_new_files_after_a_clock_that_was_ahead(pattern, offset_hours, state):
+    world = ScheduleWorld(pattern)
+    for hour in range(24):
+        world.publish_due_time(hour)
+    world.fire_due_time(24 + offset_hours)
+    if state != "running":
+        assert world.finish() and (state == "published" or world.republish(-1))
+    retrain_id = world.fire_due_time(25, writes_files=False)
+    assert not world.finish() and "still has the files" in world.get_attempt(retrain_id).reason
+    world.write_files(world.state.retrains[retrain_id].request.snapshot.name)
+    assert world.finish() and world.get_attempt(retrain_id).state == "published"
+    assert world.fire_due_time(26) and world.finish()
+
+
+@pytest.mark.parametrize("published_hours", [[10], [8, 10]])
+@pytest.mark.parametrize("hour", [-10, 8, 9])
+def test_leader_whose_clock_is_behind_publishes_no_earlier_hour(published_hours, hour):
+    world = ScheduleWorld()
+    for published_hour in published_hours:
+        world.publish_due_time(published_hour)
+    world.state = replace(world.state, models={"default": forget_due_times(world.state.get_model("default"))})
+    with pytest.raises(ApiError, match="is older than"):
+        world.fire_due_time(hour)
+
+
+def forget_due_times(model):
+    return replace(model, schedule=replace(model.schedule, fired_due_times=()))
+
+
+def test_future_snapshot_that_counts_as_complete_blocks_no_earlier_due_time():
+    world = publish_scheduled_hour(3, pattern="ts=%s")
+    future_id = world.fire_due_time(27)
+    assert world.publish_due_time(4) == f"ts={compute_unix_time(4)}"
+    assert world.get_attempt(future_id).interruption == "superseded"
+    assert world.fire_due_time(27, writes_files=False) == future_id and world.finish()
 
 
 def test_schedule_with_a_longer_lag_continues_above_the_time_in_service():

@@ -19,7 +19,7 @@ from detnewton.control.commands import (
 )
 from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
-from detnewton.control.order import parse_snapshot
+from detnewton.control.order import find_last_occurrence, parse_snapshot
 from detnewton.control.outcomes import interrupt_attempt, restore_result
 from detnewton.control.requests import build_retrain, enqueue_retrain
 from detnewton.control.state import (
@@ -156,15 +156,61 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     previous = state.retrains.get(retrain.id)
     if _needs_attempt(previous, command.listing) if previous else not retrain.cancelled_revision:
         _check_label(draft, request.model)
-        admission.check_admission(state, retrain)
+        _end_premature_retrains(draft, retrain)
+        _discard_future_time(draft, request)
+        admission.check_admission(draft.state, retrain)
         _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
-    fired_times = state.get_model(request.model).schedule.fired_due_times
+    fired_times = draft.state.get_model(request.model).schedule.fired_due_times
     if command.due_time is not None:
         fired_times = (*fired_times, command.due_time)[-RECORDED_DUE_TIME_COUNT:]
     draft.update_schedule(
         request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
     )
+
+
+def _is_premature(draft: StateDraft, retrain: Retrain, due: TrainingRequest) -> bool:
+    """Return whether the schedule has submitted `retrain`, which is newer than `due`, at a time that is yet to come."""
+    origins = {attempt.origin for attempt in (retrain.attempt, retrain.result) if attempt}
+    is_newer = retrain.request.snapshot.is_newer_than(due.snapshot)
+    return Origin.SCHEDULE in origins and retrain.requested_at > draft.now and is_newer
+
+
+def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
+    """One that has saved a round stays if its name states its time, because that snapshot then exists."""
+    name = due.request.model
+    for other in draft.state.list_publishing(name):
+        is_unproven = not other.attempt.rounds or is_wrapping(other.request.pattern)
+        if other.is_runnable and is_unproven and _is_premature(draft, other, due.request):
+            reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
+            interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
+            fired_times = draft.state.get_model(name).schedule.fired_due_times
+            draft.update_schedule(name, fired_due_times=tuple(time for time in fired_times if time <= draft.now))
+
+
+def _discard_future_time(draft: StateDraft, due: TrainingRequest) -> None:
+    """Let `due` follow a recurring name that has its time from a clock that was ahead.
+
+    The current clock may be behind instead. So `due` must not be the occurrence of its name that precedes the one in
+    service, unless it has to wait for new files.
+    """
+    model, name, time = draft.state.get_model(due.model), due.snapshot.name, due.snapshot.time
+    served = draft.state.retrains.get(model.publication.retrain_id) if model.publication else None
+    if not (served and is_wrapping(served.request.pattern) and is_wrapping(due.pattern)):
+        return
+    if not (_is_premature(draft, served, due) and model.publication and served.request.snapshot.time and time):
+        return
+    record = model.snapshots.get(name)
+    awaits_files = record is not None and record.time not in (None, time) and bool(record.key or record.previous_key)
+    last_occurrence = find_last_occurrence(due.pattern, name, served.request.snapshot.time.value)
+    if awaits_files or last_occurrence.is_newer_than(due.snapshot):
+        snapshot = SnapshotId(model.publication.snapshot.name, LogicalTime("", limit := time.value - 1))
+        draft.update_model(
+            due.model,
+            publication=replace(model.publication, snapshot=snapshot),
+            newest_times=model.newest_times | {"": min(limit, model.newest_times.get("", limit))},
+            watermarks={scale: value if scale else min(limit, value) for scale, value in model.watermarks.items()},
+        )
 
 
 def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
@@ -177,14 +223,16 @@ def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
 
 
 def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
-    """A schedule repeats a retrain only after its own pause or for other files, and never a cancelled one."""
+    """A schedule repeats a retrain for other files, or if it has ended that itself, and never a cancelled one."""
     if not previous.is_finished or previous.is_cancelled:
         return False
     files = previous.attempt.files
     if isinstance(listing, FileSet) and files and listing.is_restriction_of(files):
         listing = files
     has_other_files = isinstance(listing, FileSet) and (files is None or files.snapshot_key != listing.snapshot_key)
-    return has_other_files or previous.attempt.interruption is Interruption.PAUSED
+    interruption, finished_at = previous.attempt.interruption, previous.attempt.finished_at or 0.0
+    was_premature = interruption is Interruption.SUPERSEDED and finished_at < previous.requested_at
+    return has_other_files or was_premature or interruption is Interruption.PAUSED
 
 
 def describe_label_mismatch(model_name: str, label: str | None, configured_label: str) -> tuple[str, str]:
