@@ -17,9 +17,9 @@ from detnewton.control.commands import (
     SetSchedule,
     SetSchedulePause,
 )
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
-from detnewton.control.order import parse_snapshot
+from detnewton.control.order import find_last_occurrence, parse_snapshot
 from detnewton.control.outcomes import interrupt_attempt, restore_result
 from detnewton.control.requests import build_retrain, enqueue_retrain
 from detnewton.control.state import (
@@ -156,15 +156,61 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     previous = state.retrains.get(retrain.id)
     if _needs_attempt(previous, command.listing) if previous else not retrain.cancelled_revision:
         _check_label(draft, request.model)
-        admission.check_admission(state, retrain)
+        _end_premature_retrains(draft, retrain)
+        _discard_future_time(draft, request)
+        admission.check_admission(draft.state, retrain)
         _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
-    fired_times = state.get_model(request.model).schedule.fired_due_times
+    fired_times = draft.state.get_model(request.model).schedule.fired_due_times
     if command.due_time is not None:
         fired_times = (*fired_times, command.due_time)[-RECORDED_DUE_TIME_COUNT:]
     draft.update_schedule(
         request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
     )
+
+
+def _is_premature(draft: StateDraft, retrain: Retrain, due: TrainingRequest) -> bool:
+    """Return whether the schedule has submitted `retrain`, which is newer than `due`, at a time that is yet to come."""
+    origins = {attempt.origin for attempt in (retrain.attempt, retrain.result) if attempt}
+    is_newer = retrain.request.snapshot.is_newer_than(due.snapshot)
+    return Origin.SCHEDULE in origins and retrain.requested_at > draft.now and is_newer
+
+
+def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
+    """One that has saved a round stays if its name states its time, because that snapshot then exists."""
+    name = due.request.model
+    for other in draft.state.list_publishing(name):
+        is_unproven = not other.attempt.rounds or is_wrapping(other.request.pattern)
+        if other.is_runnable and is_unproven and _is_premature(draft, other, due.request):
+            reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
+            interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
+            fired_times = draft.state.get_model(name).schedule.fired_due_times
+            draft.update_schedule(name, fired_due_times=tuple(time for time in fired_times if time <= draft.now))
+
+
+def _discard_future_time(draft: StateDraft, due: TrainingRequest) -> None:
+    """Let `due` follow a recurring name that has its time from a clock that was ahead.
+
+    The current clock may be behind instead. So `due` must not be the occurrence of its name that precedes the one in
+    service, unless it has to wait for new files.
+    """
+    model, name, time = draft.state.get_model(due.model), due.snapshot.name, due.snapshot.time
+    served = draft.state.retrains.get(model.publication.retrain_id) if model.publication else None
+    if not (served and is_wrapping(served.request.pattern) and is_wrapping(due.pattern)):
+        return
+    if not (_is_premature(draft, served, due) and model.publication and served.request.snapshot.time and time):
+        return
+    record = model.snapshots.get(name)
+    awaits_files = record is not None and record.time not in (None, time) and bool(record.key or record.previous_key)
+    last_occurrence = find_last_occurrence(due.pattern, name, served.request.snapshot.time.value)
+    if awaits_files or last_occurrence.is_newer_than(due.snapshot):
+        snapshot = SnapshotId(model.publication.snapshot.name, LogicalTime("", limit := time.value - 1))
+        draft.update_model(
+            due.model,
+            publication=replace(model.publication, snapshot=snapshot),
+            newest_times=model.newest_times | {"": min(limit, model.newest_times.get("", limit))},
+            watermarks={scale: value if scale else min(limit, value) for scale, value in model.watermarks.items()},
+        )
 
 
 def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
@@ -177,14 +223,16 @@ def _end_outdated_retrains(draft: StateDraft, due: Retrain) -> None:
 
 
 def _needs_attempt(previous: Retrain, listing: Listing) -> bool:
-    """A schedule repeats a retrain only after its own pause or for other files, and never a cancelled one."""
+    """A schedule repeats a retrain for other files, or if it has ended that itself, and never a cancelled one."""
     if not previous.is_finished or previous.is_cancelled:
         return False
     files = previous.attempt.files
     if isinstance(listing, FileSet) and files and listing.is_restriction_of(files):
         listing = files
     has_other_files = isinstance(listing, FileSet) and (files is None or files.snapshot_key != listing.snapshot_key)
-    return has_other_files or previous.attempt.interruption is Interruption.PAUSED
+    interruption, finished_at = previous.attempt.interruption, previous.attempt.finished_at or 0.0
+    was_premature = interruption is Interruption.SUPERSEDED and finished_at < previous.requested_at
+    return has_other_files or was_premature or interruption is Interruption.PAUSED
 
 
 def describe_label_mismatch(model_name: str, label: str | None, configured_label: str) -> tuple[str, str]:
@@ -214,17 +262,18 @@ def _check_pattern(draft: StateDraft, model_name: str, pattern: str | None) -> N
         )
 
 
+def compute_override_digest(settings: ScheduleSettings | None) -> str:
+    return compute_digest(encode_value(settings))[:16]
+
+
 def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
-    name, settings, revision = command.model, command.settings, command.revision
-    schedule, digest = draft.state.get_model(name).schedule, compute_digest(encode_value(settings))[:16]
+    name, settings = command.model, command.settings
+    schedule, digest = draft.state.get_model(name).schedule, compute_override_digest(settings)
     effective = settings or draft.config.get_schedule(name)
     try:
         draft.config.snapshots.validate_schedule(effective)
     except ValueError as error:
         raise ApiError(ErrorCode.INVALID_REQUEST, str(error)) from error
-    ends_pause = effective.enabled and schedule.override is not None and not schedule.override.enabled
-    if settings != schedule.override and (revision is not None or ends_pause or digest in schedule.override_digests):
-        draft.require_revision(revision, schedule.override_revision, "the schedule has been changed")
     if effective.enabled:
         _check_label(draft, name)
         _check_pattern(draft, name, effective.snapshot_pattern)
@@ -235,7 +284,7 @@ def set_schedule(draft: StateDraft, command: SetSchedule) -> None:
 
 
 def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
-    name, revision = command.model, command.revision
+    name = command.model
     if name not in (DEFAULT_MODEL, *draft.config.models, *draft.state.models):
         raise ApiError(ErrorCode.NOT_FOUND, f"model {name!r} does not exist")
     schedule = draft.state.get_model(name).schedule
@@ -245,18 +294,14 @@ def set_schedule_pause(draft: StateDraft, command: SetSchedulePause) -> None:
         schedule.is_paused or any(s.enabled for s in list_schedules(draft.config, draft.state.get_model(name), name))
     ):
         raise ApiError(ErrorCode.CONFLICT, f"model {name!r} has no enabled schedule; it retrains only on request")
-    if command.is_paused == schedule.is_paused:
-        if not draft.is_informed(revision, schedule.pause_revision):
-            return
-    elif schedule.pause_revision or revision is not None:
-        draft.require_revision(revision, schedule.pause_revision, "the schedule has been paused or resumed")
-    draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
+    if command.is_paused != schedule.is_paused or not is_confirmed_since(command.revision, schedule.pause_revision):
+        draft.update_schedule(name, is_paused=command.is_paused, pause_revision=draft.advance_revision())
 
 
 def _enable_override(draft: StateDraft, command: SetSchedulePause, override: ScheduleSettings) -> None:
     """End a pause by `SetSchedule`. If that has stated no other setting, the configured ones apply again."""
     settings = None if override == ScheduleSettings() else replace(override, enabled=True)
-    set_schedule(draft, SetSchedule(command.model, settings, revision=command.revision))
+    set_schedule(draft, SetSchedule(command.model, settings))
 
 
 def is_paused(state: ClusterState, config: DeploymentConfig, retrain: Retrain) -> bool:
@@ -282,7 +327,6 @@ def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> 
 
 def preload_snapshot(draft: StateDraft, command: PreloadSnapshot) -> None:
     state = draft.state
-    if command.snapshot != state.preloaded_snapshot and command.revision is not None:
-        draft.require_revision(command.revision, state.preload_revision, "a snapshot has been preloaded")
-    if command.snapshot != state.preloaded_snapshot or draft.is_informed(command.revision, state.preload_revision):
+    is_preloaded = command.snapshot == state.preloaded_snapshot
+    if not (is_preloaded and is_confirmed_since(command.revision, state.preload_revision)):
         draft.update_cluster(preloaded_snapshot=command.snapshot, preload_revision=draft.advance_revision())
