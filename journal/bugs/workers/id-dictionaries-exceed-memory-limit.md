@@ -7,7 +7,7 @@
 **Cause.** A dictionary lives while any chunk of its snapshot does. It counted as used memory, but not among the bytes that decide what to evict.
 
 **Fix.** The bytes of a set of splits include their dictionaries. An id counts as 44 bytes, which covers the next doubling of the table and the arrays with which a round evaluates it.
-The peak is now 532 MB. A dictionary's growth is still counted only after the load of the chunk that causes it.
+The peak is now 470 to 532 MB. A dictionary's growth is still counted only after the load of the chunk that causes it.
 
 **Tests.** `test_id_window_beyond_memory_is_scanned_in_batches_within_the_limit` with distinct ids, and the generated test, in `tests/readers/test_memory_budget.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_worker_threads_share_one_heap_arena` in `tests/nodes/worker/test_model_memory.py`.
 
-**Cost.** Threads that allocate without the GIL share one lock. Not measured.
+**Cost.** Threads that allocate without the GIL share one lock. On 3 cores, an id retrain with one thread took 18 to 19 s instead of 18, and one of a vector column 35 s instead of 38 (one run). Many cores were not measured.

@@ -7,7 +7,7 @@
 **Cause.** Id slots are heap arrays. The cache counted evicted ones as free while malloc kept them, and assumed that new ones take spare tile pages.
 
 **Fix.** The heap is trimmed before a reservation once any chunks or dictionaries have freed 16 MiB, which only summaries caused before. A worker has
-[one arena](summarized-window-fragments-heap.md), and a load releases spare pages for its slots. The peaks are now 1,417, 1,468 and 1,507 MB.
+[one arena](summarized-window-fragments-heap.md), and a load releases spare pages for its slots. The peak is now 1,507 to 1,555 MB (two runs).
 A fixed `M_MMAP_THRESHOLD` was not chosen: every temporary array would take new pages, and a large worker could reach the kernel's limit on mappings.
 
 **Tests.** `test_heap_memory_of_evicted_rows_is_released_before_other_memory_is_reserved` and `test_worker_threads_share_one_heap_arena` in `tests/nodes/worker/test_model_memory.py`.
