@@ -1,4 +1,4 @@
-"""A schedule without a pattern says why it cannot proceed: its series is ambiguous, or its storage hangs."""
+"""A schedule without a pattern says why it cannot proceed: its series is renamed or ambiguous, or its storage hangs."""
 
 import asyncio
 import json
@@ -49,11 +49,18 @@ def run_due_times(deployment, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("own_names", "other_names"),
-    [(["hour-1", "hour-2"], DATED_NAMES), (["dt=1/hour=1"], [f"dt=2/h={hour}" for hour in range(5)])],
+    [
+        (["hour-1", "hour-2"], DATED_NAMES),
+        (["dt=1/hour=1"], [f"dt=2/h={hour}" for hour in range(5)]),
+        (["hour-1", "hour-2"], [f"v2-hour-{hour}" for hour in range(3, 9)]),
+        (["hour-1", "hour-2"], [f"hour-{hour}-v2" for hour in range(3, 9)]),
+        (["hour-1", "hour-2"], [f"0{day}-01-2027" for day in range(3, 9)]),
+    ],
 )
-async def test_schedule_follows_one_pattern(run_due_times, own_names, other_names):
+async def test_schedule_names_the_snapshot_that_it_ignores_after_a_rename(run_due_times, own_names, other_names):
     names, causes = await run_due_times([*own_names, *other_names])
-    assert names == own_names and not any(causes)
+    assert names == own_names
+    assert f"{other_names[-1]!r} is ignored" in causes[-1] and "set snapshot_pattern" in causes[-1]
 
 
 async def test_pattern_of_another_counter_needs_allow_older(run_due_times):

@@ -53,7 +53,7 @@ def discover_pattern(location: DataLocation, marker: str) -> str | None:
             f"with snapshots.completion={location.completion!r}, no marker shows which directories are the snapshots; "
             "set snapshot_pattern"
         )
-    patterns = {name: derive_snapshot_pattern(name) for name in _iterate_marked_examples(location, marker, "")}
+    patterns = {name: derive_snapshot_pattern(name) for name in iterate_marked_examples(location, marker, "")}
     if not patterns:
         return None
     if pattern := select_series_pattern(patterns):
@@ -89,7 +89,7 @@ def _is_ignored(name: str, own_pattern: str | None, series_pattern: str) -> bool
     )
 
 
-def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -> Iterator[str]:
+def iterate_marked_examples(location: DataLocation, marker: str, parent: str) -> Iterator[str]:
     """Yield the last of the names that differ only in their numbers. Only directories with a number are entered."""
     found_masks: set[str] = set()
     shard_masks: set[str] = set()
@@ -99,7 +99,7 @@ def _iterate_marked_examples(location: DataLocation, marker: str, parent: str) -
         if has_marker(location, path, marker):
             examples = [path]
         else:
-            examples = list(_iterate_marked_examples(location, marker, path)) if "%N" in mask else []
+            examples = list(iterate_marked_examples(location, marker, path)) if "%N" in mask else []
         yield from examples
         # The marker of a shard says nothing about the level of the snapshots, which an older directory may show.
         if examples and (mask in shard_masks or examples == [path] or any(map(derive_snapshot_pattern, examples))):

@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Container
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from detnewton.datasets.table_logs.roots import detect_table_format
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.inputs.discovery import discover_pattern, find_newest_snapshot
+from detnewton.nodes.coordinator.inputs.ignored_series import find_ignored_snapshot
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
 from detnewton.nodes.coordinator.inputs.snapshots import apply_label_marker, create_location
 from detnewton.nodes.coordinator.inputs.storage_timeout import StorageTimeout
@@ -54,6 +56,10 @@ class ScheduleRunner:
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
         self._discovery: Discovery | None = None
         self._search_time = -math.inf
+        self._series_timeout = StorageTimeout("the search for another series in the data root")
+        self._ignored_snapshot: str | None = None
+        self._ignored_search: tuple[float, Discovery] | None = None
+        """The due time and the newest snapshot for which `_ignored_snapshot` was searched."""
 
     @property
     def _location(self) -> DataLocation:
@@ -102,6 +108,7 @@ class ScheduleRunner:
                 await self._preload_snapshot(settings, upcoming.name)
             if next_snapshot is None:
                 await self._check_hidden_snapshots(settings)
+                await self._check_ignored_series(settings, now)
             self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
             raise
@@ -151,6 +158,26 @@ class ScheduleRunner:
                 f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
                 f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
                 "`detnewton model reset-watermark`"
+            )
+
+    async def _check_ignored_series(self, settings: ScheduleSettings, now: float) -> None:
+        """The schedule follows no renamed series, because a backfill looks the same. It searches once a due time."""
+        state, newest, due_time = self._term.state, self._discovery, compute_due_time(settings, now)
+        fired_times = state.get_model(self._model_name).schedule.fired_due_times
+        is_idle = {due_time, compute_due_time(settings, now, -1)}.isdisjoint(fired_times)
+        if newest is None or settings.snapshot_pattern or not is_idle:
+            return
+        if self._ignored_search != (due_time, newest):
+            patterns = {model.pattern for name, model in state.models.items() if name != self._model_name}
+            search = partial(find_ignored_snapshot, self._location, settings.marker, newest.pattern, patterns)
+            self._ignored_search, self._ignored_snapshot = (due_time, newest), None
+            with suppress(DetnewtonError):  # The schedule does not depend on the other directories being readable.
+                self._ignored_snapshot = await self._series_timeout.run_call(search, settings.interval_seconds)
+        if self._ignored_snapshot:
+            raise DetnewtonError(
+                f"no complete snapshot follows {newest.name!r}, and {self._ignored_snapshot!r} is ignored, because it "
+                f"does not match {newest.pattern!r}; if the series has been renamed, retrain it with --allow-older, "
+                "and set snapshot_pattern"
             )
 
     async def _preload_snapshot(self, settings: ScheduleSettings, snapshot: str) -> None:
