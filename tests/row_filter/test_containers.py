@@ -5,6 +5,7 @@ import random
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from functools import partial
+from itertools import product
 from urllib.parse import quote
 
 import duckdb
@@ -49,6 +50,7 @@ SPELLINGS = {
         "bigquery": "{} UTC".format,
         "slashes": "{:%Y/%m/%d %H:%M:%S}".format,
         "month_first": "{:%m/%d/%Y %H:%M}".format,
+        "hyphens": "{:%Y-%m-%d-%H-%M}".format,
     },
     "date": {
         "iso": str,
@@ -248,6 +250,58 @@ def test_two_csv_columns_of_times_are_compared_by_value(tmp_path):
     lines = [f"{hour},{hour % 2},2027-03-01T{hour:02d}:30:00,2027-03-01 07:00:00" for hour in range(10)]
     (tmp_path / "rows.csv").write_text("\n".join(["x,label,start,stop", *lines, ""]))
     assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="start < stop")).row_count == 7
+
+
+MINUTES = [datetime(2027, 3, 1, hour, minute) for hour in (7, 8) for minute in (0, 5, 15, 30, 45)]
+
+
+def create_minute_rows():
+    rows = create_rows(0, 0, 200).drop_columns("hour")
+    return rows.append_column("key", pa.array(MINUTES * 20))
+
+
+@pytest.mark.parametrize("write_rows", [write_csv, write_directories])
+@pytest.mark.parametrize(
+    "time_format",
+    ["%Y-%m-%d-%H-%M", "%Y-%m-%d_%H-%M", "%Y%m%d-%H-%M", "%Y-%m-%dT%H-%M-%S", "%Y-%m-%d %H.%M", "%F-%H.%M.%S.%f"],
+)
+def test_minutes_without_a_colon_are_minutes(tmp_path, write_rows, time_format):
+    write_rows(tmp_path, rows := create_minute_rows(), lambda time: time.strftime(time_format))
+    for time in MINUTES[1:]:
+        assert_selection(tmp_path, rows, f"key < TIMESTAMP '{time}'")
+        metrics = evaluate_files(MODEL, str(tmp_path), DataSettings(where=f"key < '{time:{time_format}}'"))
+        assert metrics.row_count == 20 * MINUTES.index(time)
+
+
+@pytest.mark.parametrize("time_format", ["%Y-%m-%dT%H-%M", "%Y-%m-%d %H:%M.5"])
+def test_ambiguous_minutes_are_compared_only_with_their_own_format(tmp_path, time_format):
+    """`T07-05` may be 07:00 at UTC-5, and `07:05.5` has a fraction of a minute."""
+    write_csv(tmp_path, create_minute_rows(), lambda time: time.strftime(time_format))
+    assert (
+        evaluate_files(MODEL, str(tmp_path), DataSettings(where=f"key < '{MINUTES[6]:{time_format}}'")).row_count == 120
+    )
+    with pytest.raises(InputError, match="where cannot compare the text"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(where=f"key < TIMESTAMP '{MINUTES[6]}'"))
+
+
+@pytest.mark.parametrize(
+    "where", ["key = 'F'", "key IN ('A', 'T')", "key > 'N'", "key <> '0'", "key = other", "key < other"]
+)
+def test_letter_codes_are_text(tmp_path, where):
+    keys, others = zip(*product("AFNTY01", repeat=2), strict=True)
+    rows = (
+        create_rows(0, 0, len(keys)).drop_columns("hour").append_column("key", [keys]).append_column("other", [others])
+    )
+    assert_selection(write_csv(tmp_path, rows, str), rows, where)
+
+
+@pytest.mark.parametrize("other_spelling", [("0", "1"), ("False", "True")])
+def test_letters_are_booleans_beside_other_booleans(tmp_path, other_spelling):
+    lines = [f"{index},{index % 2},{'ft'[index % 2]},{other_spelling[index < 3]}" for index in range(10)]
+    (tmp_path / "rows.csv").write_text("\n".join(["x,label,key,other", *lines, ""]))
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="key = other")).row_count == 4
+    with pytest.raises(InputError, match="write TRUE or FALSE"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(where="key <> 'true'"))
 
 
 @pytest.mark.parametrize(

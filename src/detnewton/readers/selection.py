@@ -41,6 +41,8 @@ from detnewton.row_filter.values import (
     convert_to_number,
     evaluate_cell,
     evaluate_untyped_cell,
+    is_boolean_word,
+    is_letter_code,
 )
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -150,11 +152,23 @@ class _FilterColumn:
             left, right = values[pair // len(other_values)], other_values[pair % len(other_values)]
             if not (self._is_untyped and other._is_untyped):
                 return compare_values(left, predicate.operator, right)
+            if self._is_code(left, right) or other._is_code(right, left):
+                return compare_values(left, predicate.operator, right)
             with suppress(ValueError):  # Two cells that are numbers are compared as such.
                 left, right = convert_to_number(left, self._decimal), convert_to_number(right, other._decimal)
             return compare_untyped_cells(left, predicate.operator, right)
 
         return _evaluate_values(compare_pair, pairs.tolist()).take(pair_indices)
+
+    def _is_code(self, cell: object, other_cell: object) -> bool:
+        """Beside a number, a letter is still a boolean if its column holds only booleans."""
+        if not (isinstance(cell, str) and isinstance(other_cell, str) and is_letter_code(cell, other_cell)):
+            return False
+        return is_boolean_word(other_cell) or not self._has_only_booleans
+
+    @cached_property
+    def _has_only_booleans(self) -> bool:
+        return all(value is None or is_boolean_word(value) for value in self._factors[0])
 
     @cached_property
     def _decimal(self) -> str | None:

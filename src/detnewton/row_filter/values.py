@@ -10,7 +10,7 @@ from functools import lru_cache
 from operator import eq, ne
 from typing import Any
 
-from detnewton.model.cell_text import fold_name, parse_number
+from detnewton.model.cell_text import BOOLEAN_WORDS, fold_name, parse_number
 from detnewton.row_filter.tree import (
     ANY_TRUTH,
     FALSE,
@@ -33,9 +33,19 @@ _INTEGER = re.compile(r"\s*[+-]?[0-9]{1,100}\s*")
 _NUMBER_TYPES = int, float, Decimal
 _YEAR_FIRST_TIME = re.compile(
     r"((?:19|20|99)[0-9]{2})(?:[-/]|\.(?=.*\.))([0-9]{1,2})"
-    r"(?:[-/.]([0-9]{1,2})(?:[-T ]([0-9]{1,2})(?![0-9])(.*?)(?: UTC)?)?)?"
+    r"(?:[-/.]([0-9]{1,2})(?:([-T ])([0-9]{1,2})(?![0-9])(.*?)(?: UTC)?)?)?"
 )
 """Beyond ISO 8601: other separators, no padding, a month such as Iceberg's `2027-03`, and BigQuery's zone."""
+_ISO_DATE = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{8})"
+_MINUTES_WITHOUT_COLON = re.compile(
+    rf"({_ISO_DATE}.[0-9]{{2}})[-.]([0-9]{{2}})(?:[-.]([0-9]{{2}}(?:\.[0-9]+)?))?(Z|\+.*)?"
+)
+"""As in file names. `datetime.fromisoformat` would read the minutes as a UTC offset or as a fraction of a second."""
+_MINUTES_OR_OFFSET = re.compile(rf"{_ISO_DATE}[T ][0-9]{{2}}-(?:0[1-9]|1[0-2])")
+_FRACTION_WITHOUT_SECONDS = re.compile(rf"{_ISO_DATE}.[0-9]{{2}}(?::?[0-9]{{2}})?[.,].*")
+_NUMERIC_TIME = re.compile(r"[0-9]{4}[-/.][-/.:_T 0-9]*")
+"""Two of these sort as their values if their digits are in the same positions."""
+_DIGIT_MASK = str.maketrans("123456789", "0" * 9)
 _OTHER_TIME = re.compile(
     r"(?:[0-9]{1,2}[-/][0-9]{1,2}[-/][0-9]{2}|[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}|[0-9]{4}[-/][0-9]{1,2}[-/][0-9]"
     r"|(?:[a-z]{3,9},? )?(?:[0-9]{1,4}[-. ]*)?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-., ]*[0-9]"
@@ -118,6 +128,8 @@ def _check_text_comparison(cell: str, operator: Operator, literal: str) -> None:
     literal_value, is_equality = _infer_literal(literal), operator in _EQUALITIES
     if cell == literal or (literal_value is None and not (literal[:1].isdigit() or _OTHER_TIME.match(literal))):
         return
+    if is_letter_code(cell, literal) or is_letter_code(literal, cell):
+        return
     value, quoted = _infer_value(cell), "'{}'".format(literal[:80].replace("'", "''"))
     if isinstance(value, datetime) != isinstance(literal_value, datetime):
         with suppress(ValueError):  # A number such as 20270301 is also a date.
@@ -127,12 +139,24 @@ def _check_text_comparison(cell: str, operator: Operator, literal: str) -> None:
     if value is not None and literal_value is not None and is_time == is_literal_time:
         is_ambiguous = operator(value, literal_value) != operator(cell, literal)
         remedy = f"write TIMESTAMP {quoted} to compare times" if is_time else "omit the quotes to compare numbers"
+        remedy = "write TRUE or FALSE to compare booleans" if is_boolean_word(literal) else remedy
+    elif _NUMERIC_TIME.fullmatch(cell) and cell.translate(_DIGIT_MASK) == literal.translate(_DIGIT_MASK):
+        is_ambiguous = False
     elif _OTHER_TIME.match(cell) and value is None:
         is_ambiguous = is_literal_time or not is_equality
     else:
         is_ambiguous = bool(_OTHER_TIME.match(literal)) if is_time else is_literal_time and value is not None
     if is_ambiguous:
         raise AmbiguousComparisonError(f"its type is unknown: {remedy}, or write TEXT {quoted} to compare texts")
+
+
+def is_boolean_word(text: object) -> bool:
+    return isinstance(text, str) and text.strip().lower() in BOOLEAN_WORDS
+
+
+def is_letter_code(text: str, other: str) -> bool:
+    """Return whether `text` is a letter such as F or N, unless `other` is a word such as `true`."""
+    return len(text.strip()) == 1 and is_boolean_word(text) and not (len(other.strip()) > 1 and is_boolean_word(other))
 
 
 def _infer_value(text: str) -> int | float | Decimal | datetime | None:
@@ -193,8 +217,15 @@ def convert_to_datetime(value: object) -> datetime:
 
 def _parse_time(text: str) -> datetime:
     if match := _YEAR_FIRST_TIME.fullmatch(text):
-        year, month, day, hour, rest = match.groups()
-        text = f"{year}-{month:0>2}-{day or 1:0>2}T{hour or 0:0>2}{rest or ''}"
+        year, month, day, separator, hour, rest = match.groups()
+        text = f"{year}-{month:0>2}-{day or 1:0>2}{separator or 'T'}{hour or 0:0>2}{rest or ''}"
+    if _MINUTES_OR_OFFSET.fullmatch(text):
+        raise ValueError
+    if match := _MINUTES_WITHOUT_COLON.fullmatch(text):
+        start, minute, second, zone = match.groups()
+        text = f"{start}:{minute}:{second or '00'}{zone or ''}"
+    if _FRACTION_WITHOUT_SECONDS.fullmatch(text):
+        raise ValueError
     return datetime.fromisoformat(text)
 
 
