@@ -6,9 +6,8 @@ from collections.abc import Mapping
 
 import msgspec
 
-from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import SAMPLED_PREFIX
-from detnewton.formats.splits import FileEntry, ShardExpectation
+from detnewton.formats.splits import ShardExpectation
 
 
 class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
@@ -23,7 +22,7 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     confirmed_revision: int = 0
     """The `request_revision` of the latest request after which `worker` has listed the shard."""
     file_keys: tuple[str, ...] = ()
-    """`compute_file_key` of the files, sorted."""
+    """Short digests of the files' versions, sorted."""
     lost_paths: tuple[str, ...] = ()
     """The paths of `fingerprints` that the listing of `listing_digest` lacks, sorted."""
     may_have_moved_rows: bool = False
@@ -58,11 +57,6 @@ def needs_registration(shard: ShardExpectation) -> bool:
     """Return whether neither the leader's listing nor a hash of every byte identifies the shard's files."""
     fingerprints = (shard.file_fingerprints or {}).values()
     return not shard.files and (not fingerprints or any(item.startswith(SAMPLED_PREFIX) for item in fingerprints))
-
-
-def compute_file_key(file: FileEntry) -> str:
-    """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
-    return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
 
 
 def derive_worker_name(shard: str) -> str:

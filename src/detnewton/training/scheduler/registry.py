@@ -10,17 +10,22 @@ from collections.abc import Callable, Set
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
     RegistrationContext,
     ShardRegistration,
     SnapshotRegistration,
-    compute_file_key,
 )
 from detnewton.formats.splits import FileEntry
 
 StandbyQuery = Callable[[Set[str]], bool | None]
 """Returns whether a connected standby has one of the paths, or None while a standby's listing is outstanding."""
+
+
+def compute_file_key(file: FileEntry) -> str:
+    """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
+    return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
 
 
 class ShardRegistry:
