@@ -96,3 +96,22 @@ async def test_leader_that_cannot_renew_its_lease_steps_down(tmp_path, monkeypat
         async with election.acquire_leadership() as leadership:
             await leadership.wait_until_lost()
     assert has_logged_traceback(caplog)
+
+
+async def test_replica_stops_although_an_exception_replaces_the_cancellation_of_a_task(start_replicas, monkeypatch):
+    async def repair_all_files(_self):
+        if is_started.is_set():
+            return
+        is_started.set()
+        try:
+            await asyncio.Event().wait()
+        except asyncio.CancelledError:
+            raise OSError("injected") from None
+
+    is_started = asyncio.Event()
+    monkeypatch.setattr("detnewton.concurrency.tasks.CANCELLATION_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(Repairer, "repair_all_files", repair_all_files)
+    (replica,) = await start_replicas(1, maintenance_interval_seconds=0.05)
+    await is_started.wait()
+    monkeypatch.setattr("detnewton.storage.log.appender.Appender.finish_indexing", lambda _: asyncio.sleep(0.01))
+    await asyncio.wait_for(replica.stop(), 20)

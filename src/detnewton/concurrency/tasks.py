@@ -19,7 +19,7 @@ CANCELLATION_TIMEOUT_SECONDS = 20.0
 _running_tasks: set[asyncio.Task[Any]] = set()
 
 
-async def _cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     """Cancel `tasks` until they end. An exception can replace a cancellation, and a retry loop then continues."""
     while tasks := [task for task in tasks if not task.done()]:
         for task in tasks:
@@ -37,7 +37,7 @@ async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[
     try:
         yield task
     finally:
-        await _cancel_tasks([task])
+        await cancel_tasks([task])
         if not task.cancelled():
             task.result()
 
@@ -85,9 +85,9 @@ async def run_until_first_exit(*coroutines: Coroutine[Any, Any, T]) -> T:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
         try:
-            await _cancel_tasks(tasks)
+            await cancel_tasks(tasks)
         except asyncio.CancelledError:
-            await _cancel_tasks(tasks)
+            await cancel_tasks(tasks)
             raise
         await asyncio.gather(*tasks, return_exceptions=True)
     return next(task for task in tasks if task in done).result()

@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from detnewton.concurrency.tasks import run_periodically, start_task
+from detnewton.concurrency.tasks import cancel_tasks, run_periodically, start_task
 from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.consensus.directory import ForeignDiskError
@@ -254,6 +254,7 @@ class History:
                 task.cancel()
             with suppress(HistoryUnavailableError):
                 await appender.finish_indexing()
+            await cancel_tasks(tasks)
             await asyncio.gather(
                 *tasks, *(peer.cancel_uploads() for peer in self._peers.values()), return_exceptions=True
             )
