@@ -1,6 +1,7 @@
 """An unexpected exception in one of a replica's background tasks is logged, and does not end the task."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -115,3 +116,16 @@ async def test_replica_stops_although_an_exception_replaces_the_cancellation_of_
     await is_started.wait()
     monkeypatch.setattr("detnewton.storage.log.appender.Appender.finish_indexing", lambda _: asyncio.sleep(0.01))
     await asyncio.wait_for(replica.stop(), 20)
+
+
+async def test_cancelled_repair_fetches_nothing_more(start_replicas, monkeypatch):
+    async def raise_cancellation(_self):
+        raise asyncio.CancelledError
+
+    (replica,) = await start_replicas(1)
+    await replica.stop()
+    monkeypatch.setattr(Repairer, "_fetch_missing_documents", raise_cancellation)
+    monkeypatch.setattr(Repairer, "_fetch_missing_blobs", AsyncMock(side_effect=OSError("injected")))
+    await replica.serve_routes()
+    with pytest.raises(asyncio.CancelledError):
+        await Repairer(replica.history._archive).repair_all_files()

@@ -43,8 +43,10 @@ class Repairer:
         try:
             await self._fetch_missing_documents()
             await self._fetch_missing_coefficients()
-        finally:
+        except Exception:  # With `finally`, an error of the next call would replace a cancellation.
             await self._fetch_missing_blobs(1)
+            raise
+        await self._fetch_missing_blobs(1)
 
     async def _fetch_missing_documents(self) -> None:
         digests = (await self._archive.read_root(self._index.state.head)).documents.values()
