@@ -1,31 +1,45 @@
 """The storage and the retention of shard registrations."""
 
+from unittest import mock
+
+import pytest
 from msgspec.structs import replace
 
 from detnewton.control import registrations
-from detnewton.control.commands import RegisterShards, RestoreCluster
+from detnewton.control.commands import DeleteModel, RegisterShards, RestoreCluster
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
 from detnewton.control.registrations import MAX_SNAPSHOT_COUNT, build_context, find_registrations
 from detnewton.control.requests import build_retrain
-from detnewton.control.state import ClusterState, LogicalTime, Origin, SnapshotId, StoredRegistration, TrainingRequest
+from detnewton.control.state import (
+    ClusterState,
+    LogicalTime,
+    ModelRecord,
+    Origin,
+    SnapshotId,
+    SnapshotRecord,
+    StoredRegistration,
+    TrainingRequest,
+)
 from detnewton.control.transitions import apply_command
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.registrations import ShardRegistration, SnapshotRegistration
 from detnewton.formats.settings import TrainingSettings
+from detnewton.nodes.coordinator.inputs.listing import identify_snapshots
 from tests.control.world import CONFIG
 
 TODAY, TOMORROW = (SnapshotId("day/hour-05", LogicalTime("", seconds)) for seconds in (0, 86_400))
 
 
-def register_files(state, name, file_count=1, time=None, shard_name="s", **fields):
+def register_files(state, name, file_count=1, time=None, shard_name="s", model="default", **fields):
     shard = ShardRegistration("s", "listing", {f"s/{index}": "1:a" for index in range(file_count)}, **fields)
-    command = RegisterShards([SnapshotRegistration(name, "catalog", {shard_name: shard})], [SnapshotId(name, time)])
+    registration = SnapshotRegistration(name, "catalog", {shard_name: shard})
+    command = RegisterShards([registration], [SnapshotId(name, time)], publishing_model=model)
     return apply_command(state, command, CONFIG, 0.0)
 
 
-def get_other_cycle_keys(state, snapshot, allows_older=False):
-    request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings())
+def get_other_cycle_keys(state, snapshot, allows_older=False, **fields):
+    request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings(), **fields)
     retrain = replace(build_retrain(StateDraft(state, CONFIG, 0.0), request, Origin.REQUEST), allows_older=allows_older)
     return build_context(state, retrain, [snapshot], False).other_cycle_keys.get(snapshot.name, {}).get("s", set())
 
@@ -55,6 +69,43 @@ def test_keys_of_a_recurring_name_outlast_its_registration():
     assert not state.registrations[TODAY.name].value.shards
     assert (get_other_cycle_keys(state, TOMORROW), get_other_cycle_keys(state, TODAY)) == ({"key"}, set())
     assert not get_other_cycle_keys(state, TOMORROW, allows_older=True)
+
+
+def test_keys_of_a_recurring_name_outlast_a_restore():
+    state = register_files(ClusterState(), TODAY.name, time=TODAY.time, file_keys=("key",))
+    state = apply_command(state, RestoreCluster("other", {}), CONFIG, 0.0)
+    assert not find_registrations(state, [TODAY])[TODAY.name].shards
+    assert get_other_cycle_keys(state, TOMORROW) == {"key"}
+
+
+@pytest.mark.parametrize("earlier_keys", [set(), {"old"}])
+def test_candidate_assigns_its_files_to_no_time(earlier_keys):
+    state = ClusterState()
+    for key in earlier_keys:
+        state = register_files(state, TODAY.name, time=TODAY.time, file_keys=(key,))
+    state = register_files(state, TODAY.name, time=TODAY.time, file_keys=("new",), model=None)
+    assert get_other_cycle_keys(state, TOMORROW) == earlier_keys
+
+
+def test_each_model_has_its_own_times_until_it_is_deleted():
+    state = register_files(ClusterState(), TODAY.name, time=TODAY.time, file_keys=("key",), model="first")
+    assert not get_other_cycle_keys(state, TOMORROW, model="second")
+    state = register_files(state, TODAY.name, time=TOMORROW.time, file_keys=("key",), model="second")
+    assert get_other_cycle_keys(state, TOMORROW, model="first") == {"key"}
+    state = apply_command(state, DeleteModel("first", revision=state.revision), CONFIG, 0.0)
+    assert not get_other_cycle_keys(state, TOMORROW, model="first")
+    assert get_other_cycle_keys(state, TODAY, model="second") == {"key"}
+
+
+def test_dated_snapshot_has_its_declared_time_in_a_window():
+    pattern, older = "%Y-%m-%d", SnapshotId("1970-01-01", LogicalTime("", 5 * 3600))
+    state = register_files(ClusterState(), older.name, time=older.time, file_keys=("key",))
+    assert not get_other_cycle_keys(state, SnapshotId(older.name, LogicalTime("", 0)), pattern=pattern)
+    state = replace(state, models={"default": ModelRecord(snapshots={older.name: SnapshotRecord(time=older.time)})})
+    newest = SnapshotId("1970-01-02", LogicalTime("", 29 * 3600))
+    listing = mock.Mock(snapshots=[mock.Mock(catalog=mock.Mock(snapshot=item.name)) for item in (newest, older)])
+    request = TrainingRequest(snapshot=newest, settings=TrainingSettings(), pattern=pattern)
+    assert identify_snapshots(state, request, listing) == [newest, older]
 
 
 def test_registration_of_release_0_5_identifies_its_cycle_by_its_listing():

@@ -10,7 +10,7 @@ from scipy.special import expit
 
 from detnewton import Model
 from detnewton.evaluation.predictions import score_file
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DataSettings, TrainingSettings
 from detnewton.training.retrain.id_start import _select_ids
 from detnewton.validation.served_model import build_served_model
 from testing.commands import run_command
@@ -53,7 +53,7 @@ def test_warm_start_and_gate_share_only_fields_whose_keys_are_unchanged(tmp_path
     model, encoding = Model.load(OUTPUT_DIRECTORY / f"{name}.json"), plan_typed_encoding(tmp_path, name)
     assert encoding.list_id_field_names() == model.encoding.list_id_field_names()
     assert _select_ids(model, encoding.id_fields).keys() == set(encoding.list_id_field_names()) - changed_names
-    fit, spec = mock.Mock(mean_terms=None), mock.Mock(implied_columns=(), settings=DataSettings())
+    fit, spec = mock.Mock(mean_terms=None), mock.Mock(implied_columns=(), settings=TrainingSettings())
     served = build_served_model(model, fit, spec, encoding.list_feature_names(), encoding, None)
     corrected_fields = [correction.id_term.field for correction in served.corrections if correction.id_term]
     assert corrected_fields == [field for field in model.id_fields if field.name in changed_names]

@@ -295,6 +295,38 @@ def test_letter_codes_are_text(tmp_path, where):
     assert_selection(write_csv(tmp_path, rows, str), rows, where)
 
 
+@pytest.mark.parametrize("write_rows", [write_csv, write_directories])
+def test_code_that_also_marks_a_missing_number_equals_itself(tmp_path, write_rows):
+    rows = create_rows(0, 0, 40).drop_columns("hour").append_column("key", [["NA", "EU"] * 20])
+    write_rows(tmp_path, rows.append_column("other", rows["key"]), str)
+    if write_rows is write_directories:
+        for directory in list(tmp_path.iterdir()):
+            path, moved = directory / "part.parquet", directory / directory.name.replace("key", "other")
+            moved.mkdir()
+            pq.write_table(pq.ParquetFile(path).read().drop_columns("other"), moved / path.name)
+            path.unlink()
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="key = other")).row_count == 40
+
+
+def test_missing_numbers_of_two_csv_columns_are_not_equal(tmp_path):
+    (tmp_path / "rows.csv").write_text("x,label,key,other\n1,0,NA,NA\n2,1,3,3.0\n3,0,4,4\n")
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where="key = other")).row_count == 2
+
+
+@pytest.mark.parametrize(
+    ("time_format", "where"),
+    [
+        ("%Y-%m-%d %I:%M:%S.%f PM +00:00", "key < TIMESTAMP '2027-03-01 12:00:00'"),
+        ("%Y%m%d%H%M%S123", "key < TIMESTAMP '2027-03-01 12:00:00'"),
+        ("%H:%M", "key < '8:00'"),
+    ],
+)
+def test_time_that_would_be_read_in_part_is_refused(tmp_path, time_format, where):
+    write_csv(tmp_path, create_minute_rows(), lambda time: time.strftime(time_format))
+    with pytest.raises(InputError, match="where cannot compare the text"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(where=where))
+
+
 @pytest.mark.parametrize("other_spelling", [("0", "1"), ("False", "True")])
 def test_letters_are_booleans_beside_other_booleans(tmp_path, other_spelling):
     lines = [f"{index},{index % 2},{'ft'[index % 2]},{other_spelling[index < 3]}" for index in range(10)]

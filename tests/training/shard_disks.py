@@ -130,7 +130,7 @@ class DiskCluster(Simulation):
         return self.retrain.is_finished
 
     def _load_registrations(self):
-        snapshots = [self.request.snapshot]
+        snapshots, self._listed_revision = [self.request.snapshot], self.retrain.request_revision
         return find_registrations(self.state, snapshots), build_context(self.state, self.retrain, snapshots, False)
 
     def _process_due_events(self):
@@ -144,7 +144,7 @@ class DiskCluster(Simulation):
         if isinstance(instruction, SaveRegistrations):
             self.execute_command(commands.RegisterShards(instruction.registrations, [self.request.snapshot]))
         if isinstance(instruction, CloseRound):
-            content = instruction.content_digest, instruction.is_content_confirmed
+            content = instruction.content_digest, self._listed_revision if instruction.is_content_confirmed else 0
             self.execute_command(commands.RecordContent(*self._attempt, *content))
             self._round_count += 1
             for action in () if self.retrain.is_finished else self.writer.round_events.pop(self._round_count, ()):

@@ -7,6 +7,7 @@ import random
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.control import commands
 from tests.training.shard_disks import SHARDS, STANDBY_SHARDS, DiskCluster, Writer
@@ -174,6 +175,32 @@ def test_request_during_a_retrain_withdraws_the_standbys_copies_of_a_dead_worker
     writer.round_events[1].append(request_correction)
     cluster.run_attempt()
     assert cluster.published.model.missing_shards == [shard]
+
+
+def test_repeated_request_does_not_confirm_listings_that_precede_a_later_one():
+    cluster = publish_first_hour()
+    cluster.submit_retrain()
+    retrain, revision = cluster.retrain, cluster.retrain.request_revision
+    cluster.submit_retrain()
+    content = retrain.id, retrain.attempt.number, retrain.result.content_digest
+    cluster.execute_command(commands.RecordContent(*content, revision))
+    assert not cluster.retrain.is_finished
+    cluster.execute_command(commands.RecordContent(*content, cluster.retrain.request_revision))
+    assert cluster.retrain.attempt.version == retrain.result.version and cluster.retrain.is_finished
+
+
+@pytest.mark.parametrize("is_candidate", [False, True])
+def test_request_gives_up_no_file_that_an_unfinished_retrain_has_registered(is_candidate):
+    cluster = DiskCluster(writer := Writer(0))
+    start_hour(cluster, 1, {}, None)
+    writer.round_events[1] += (partial(writer.disks[shard].pop, f"{shard}/1") for shard in SHARDS[5:9])
+    cluster.run_attempt(timeout=60)
+    cluster.request = replace(cluster.request, publish=not is_candidate)
+    cluster.submit_retrain()
+    cluster.run_attempt(timeout=60)
+    assert not cluster.retrain.is_finished
+    shards = cluster.state.registrations[cluster.request.snapshot.name].value
+    assert all((shards.shards | shards.unconfirmed_shards)[shard].lost_paths for shard in SHARDS[5:9])
 
 
 def test_late_shards_do_not_use_up_max_rounds():

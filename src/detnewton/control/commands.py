@@ -9,6 +9,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.state import FileSet, Retrain, Sampling, SnapshotId, TrainingRequest
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import FailedCheck, Outcome, RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.validation.ledger import ValidationResult
 
 Listing = FileSet | str
@@ -81,8 +82,8 @@ class RecordContent(AttemptCommand, frozen=True):
     """If the retrain's last converged attempt had the same content, its result stands."""
 
     content_digest: str
-    is_confirmed: bool
-    """The workers have listed all of that content since the request."""
+    confirmed_revision: int
+    """The `request_revision` since which the workers have listed all of that content, or 0."""
 
 
 class StartAttempt(AttemptCommand, frozen=True):
@@ -216,6 +217,8 @@ class RegisterShards(msgspec.Struct, frozen=True):
     snapshots: list[SnapshotId]
     """The attempt's window, newest first."""
     pattern: str = ""
+    publishing_model: str | None = DEFAULT_MODEL
+    """None for a candidate, whose files may be of a later time than its snapshot states."""
 
 
 class ForgetWorkers(ClientCommand, frozen=True):

@@ -10,6 +10,7 @@ from detnewton.control.commands import DeleteModel, RestoreCluster, TrainedVersi
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
+from detnewton.control.registrations import discard_cycles, discard_registrations
 from detnewton.control.state import ClusterState, Publication
 from detnewton.formats.reports import RetrainState
 
@@ -32,12 +33,13 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
         draft.update_cluster(minimum_revision=max(state.minimum_revision, expired_revision))
     draft.update_cluster(models=models, deletion_revisions=deletions)
     draft.discard_retrains(retrain_ids)
+    discard_cycles(draft, command.model)
 
 
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:
     revision = max(draft.state.revision + 1, int(draft.now * REVISIONS_PER_SECOND))
     draft.update_cluster(cluster_id=command.cluster_id, revision=revision, minimum_revision=revision)
-    draft.update_cluster(registrations={})  # Corrections may have been registered since the backup.
+    discard_registrations(draft)  # Corrections may have been registered since the backup.
     for version, source in command.published.items():
         publication = draft.state.get_model(source.model).publication
         if publication and _is_same_model(draft.state, publication, source):

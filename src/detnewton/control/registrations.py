@@ -35,12 +35,26 @@ def register_shards(draft: StateDraft, command: RegisterShards) -> None:
         if value is None:
             continue
         cycles = _get_cycles(old, command.pattern) if old else {}
-        if snapshot.time and _is_recurring(snapshot, command.pattern):
-            cycles = _add_cycle(cycles, snapshot.time, value)
+        if command.publishing_model and snapshot.time and _is_recurring(snapshot, command.pattern):
+            cycles = _add_cycle(cycles, command.publishing_model, snapshot.time, value)
         if old and (old.time, old.value.catalog_digest) == (snapshot.time, value.catalog_digest):
             value = _merge_registrations(old.value, value)
         stored[snapshot.name] = StoredRegistration(value, snapshot.time, number, cycles)
     draft.update_cluster(registrations=_expire_registrations(stored))
+
+
+def discard_registrations(draft: StateDraft) -> None:
+    """Keep only which files belong to earlier times of a recurring name."""
+    stored = draft.state.registrations
+    draft.update_cluster(registrations={name: _keep_cycles(item) for name, item in stored.items() if item.cycles})
+
+
+def discard_cycles(draft: StateDraft, model_name: str) -> None:
+    stored = draft.state.registrations.copy()
+    for name, item in stored.items():
+        cycles = {shard: [keys for keys in items if keys.model != model_name] for shard, items in item.cycles.items()}
+        stored[name] = item if cycles == item.cycles else replace(item, cycles=cycles)
+    draft.update_cluster(registrations=stored)
 
 
 def find_registrations(state: ClusterState, snapshots: Iterable[SnapshotId]) -> dict[str, SnapshotRegistration]:
@@ -53,15 +67,22 @@ def build_context(
     state: ClusterState, retrain: Retrain, snapshots: list[SnapshotId], trusts_unverified_copies: bool
 ) -> RegistrationContext:
     """`snapshots` are the attempt's window, newest first. `allows_older` accepts any files for the newest one."""
+    pattern, model_name = retrain.request.pattern, retrain.request.model
     other_cycle_keys = {
-        snapshot.name: _list_other_cycle_keys(_get_cycles(stored, retrain.request.pattern), snapshot.time)
+        snapshot.name: _list_other_cycle_keys(_get_cycles(stored, pattern), model_name, snapshot.time)
         for snapshot in snapshots[retrain.allows_older :]
-        if snapshot.time and (stored := state.registrations.get(snapshot.name))
+        if snapshot.time and _is_recurring(snapshot, pattern) and (stored := state.registrations.get(snapshot.name))
     }
+    queue_positions: dict[str, int] = {}
+    for other in sorted([retrain, *state.list_unfinished()], key=lambda item: -item.attempt.queue_position):
+        if files := other.attempt.files:
+            names = other.request.snapshot.name, *files.window_keys
+            queue_positions |= dict.fromkeys(names, other.attempt.queue_position)
     return RegistrationContext(
         request_revision=retrain.request_revision,
         cancelled_revision=retrain.cancelled_revision,
         is_operator_request=retrain.attempt.origin is Origin.REQUEST,
+        queue_positions=queue_positions,
         other_cycle_keys=other_cycle_keys,
         trusts_unverified_copies=trusts_unverified_copies,
     )
@@ -75,27 +96,33 @@ def _get_cycles(stored: StoredRegistration, pattern: str) -> dict[str, list[Cycl
     """A registration of release 0.5.0 has neither `cycles` nor `file_keys`, so its listing's digest is its key."""
     if stored.cycles or not (stored.time and _is_recurring(SnapshotId(stored.value.snapshot, stored.time), pattern)):
         return stored.cycles
-    return {name: [CycleKeys(stored.time, (item.listing_digest,))] for name, item in stored.value.shards.items()}
+    shards = stored.value.shards.items()
+    return {name: [CycleKeys(stored.time, (item.listing_digest,))] for name, item in shards if not item.file_keys}
 
 
-def _list_other_cycle_keys(cycles: dict[str, list[CycleKeys]], time: LogicalTime) -> dict[str, frozenset[str]]:
+def _list_other_cycle_keys(
+    cycles: dict[str, list[CycleKeys]], model_name: str, time: LogicalTime
+) -> dict[str, frozenset[str]]:
+    def is_other_cycle(item: CycleKeys) -> bool:
+        return item.model in ("", model_name) and item.time.scale == time.scale and item.time != time
+
     return {
-        shard: frozenset(
-            key for item in items if item.time.scale == time.scale and item.time != time for key in item.keys
-        )
+        shard: frozenset(key for item in filter(is_other_cycle, items) for key in item.keys)
         for shard, items in cycles.items()
     }
 
 
 def _add_cycle(
-    cycles: dict[str, list[CycleKeys]], time: LogicalTime, value: SnapshotRegistration
+    cycles: dict[str, list[CycleKeys]], model_name: str, time: LogicalTime, value: SnapshotRegistration
 ) -> dict[str, list[CycleKeys]]:
     """A file belongs to the time for which it was registered last, which only `allows_older` changes."""
     cycles = cycles.copy()
     for shard, registration in (value.shards | value.unconfirmed_shards).items():
         keys = set(registration.file_keys)
-        others = [item for item in cycles.get(shard, ()) if item.time != time and keys.isdisjoint(item.keys)]
-        cycles[shard] = [*others[-1:], CycleKeys(time, registration.file_keys)]
+        own = [item for item in cycles.get(shard, ()) if item.model in ("", model_name)]
+        foreign = [item for item in cycles.get(shard, ()) if item.model not in ("", model_name)]
+        earlier = [item for item in own if item.time != time and keys.isdisjoint(item.keys)]
+        cycles[shard] = [*foreign, *earlier[-1:], CycleKeys(time, registration.file_keys, model_name)]
     return cycles
 
 
@@ -126,5 +153,9 @@ def _expire_registrations(stored: dict[str, StoredRegistration]) -> dict[str, St
         if 0 < file_count <= MAX_FILE_COUNT - total_file_count and snapshot_count < MAX_SNAPSHOT_COUNT:
             retained[name], snapshot_count, total_file_count = item, snapshot_count + 1, total_file_count + file_count
         elif item.cycles and total_key_count <= MAX_CYCLE_KEY_COUNT and len(retained) < MAX_RECURRING_NAME_COUNT:
-            retained[name] = replace(item, value=replace(item.value, shards={}, unconfirmed_shards={}))
+            retained[name] = _keep_cycles(item)
     return retained
+
+
+def _keep_cycles(stored: StoredRegistration) -> StoredRegistration:
+    return replace(stored, value=replace(stored.value, shards={}, unconfirmed_shards={}))

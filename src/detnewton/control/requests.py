@@ -214,7 +214,8 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRet
 def record_content(draft: StateDraft, command: RecordContent) -> None:
     retrain = draft.update_attempt(command.retrain_id, content_digest=command.content_digest)
     result, files = retrain.result, retrain.attempt.files
-    if not (command.is_confirmed and result and files and result.content_digest == command.content_digest):
+    is_confirmed = command.confirmed_revision >= retrain.request_revision
+    if not (is_confirmed and result and files and result.content_digest == command.content_digest):
         return
     if is_settled(draft.state, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))

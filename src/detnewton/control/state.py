@@ -336,6 +336,8 @@ class CycleKeys(msgspec.Struct, frozen=True, array_like=True):
 
     time: LogicalTime
     keys: tuple[str, ...]
+    model: str = ""
+    """The model whose time it is. Empty for a registration of release 0.5.0, which applies to every model."""
 
 
 class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
@@ -344,7 +346,7 @@ class StoredRegistration(msgspec.Struct, frozen=True, array_like=True):
     number: int
     """It increases with each write. The lowest expires first."""
     cycles: dict[str, list[CycleKeys]] = {}
-    """By shard, for its last two logical times. Empty unless the name recurs. They outlast `value`."""
+    """By shard, for each model's last two logical times. Empty unless the name recurs. They outlast `value`."""
 
 
 class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

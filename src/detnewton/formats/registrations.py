@@ -47,6 +47,8 @@ class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     """`request_revision` and `cancelled_revision` are the retrain's."""
     is_operator_request: bool = False
     """False for a schedule, a probe and a follow-up, none of which removes lost files from a shard."""
+    queue_positions: Mapping[str, int] = {}
+    """By snapshot: that of the earliest unfinished retrain on it. A registration since then keeps its lost files."""
     other_cycle_keys: Mapping[str, Mapping[str, frozenset[str]]] = {}
     """By snapshot and shard: the `file_keys` that were registered for other logical times of a recurring name."""
     trusts_unverified_copies: bool = False

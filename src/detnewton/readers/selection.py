@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from detnewton.errors import InputError
 from detnewton.model.arrow_arrays import convert_to_numpy, factorize_column, read_validity
-from detnewton.model.cell_text import NULL_MARKERS, fold_name
+from detnewton.model.cell_text import NULL_MARKERS, fold_name, is_missing_number
 from detnewton.readers import cells
 from detnewton.readers.file_context import TEXT_TYPES, convert_to_text
 from detnewton.readers.table_file import RowSelection, RowSpan
@@ -161,10 +161,21 @@ class _FilterColumn:
         return _evaluate_values(compare_pair, pairs.tolist()).take(pair_indices)
 
     def _is_code(self, cell: object, other_cell: object) -> bool:
-        """Beside a number, a letter is still a boolean if its column holds only booleans."""
-        if not (isinstance(cell, str) and isinstance(other_cell, str) and is_letter_code(cell, other_cell)):
+        """Return whether `cell`, such as NA or F, is text although it also converts to a number."""
+        if not (isinstance(cell, str) and isinstance(other_cell, str)):
             return False
-        return is_boolean_word(other_cell) or not self._has_only_booleans
+        if is_missing_number(cell):
+            return self._span.text_source is None or not self._has_only_numbers
+        return is_letter_code(cell, other_cell) and (is_boolean_word(other_cell) or not self._has_only_booleans)
+
+    @cached_property
+    def _has_only_numbers(self) -> bool:
+        try:
+            for value in filter(None, self._factors[0]):
+                convert_to_number(value, self._decimal)
+        except ValueError:
+            return False
+        return True
 
     @cached_property
     def _has_only_booleans(self) -> bool:

@@ -42,7 +42,11 @@ _MINUTES_WITHOUT_COLON = re.compile(
 )
 """As in file names. `datetime.fromisoformat` would read the minutes as a UTC offset or as a fraction of a second."""
 _MINUTES_OR_OFFSET = re.compile(rf"{_ISO_DATE}[T ][0-9]{{2}}-(?:0[1-9]|1[0-2])")
-_FRACTION_WITHOUT_SECONDS = re.compile(rf"{_ISO_DATE}.[0-9]{{2}}(?::?[0-9]{{2}})?[.,].*")
+_ISO_TIME = re.compile(
+    rf"(?:{_ISO_DATE}|[0-9]{{4}}-?W[0-9]{{2}}(?:-?[0-9])?)"
+    r"(?:[^0-9][0-9]{2}(?::?[0-9]{2}(?::?[0-9]{2}(?:[.,][0-9]+)?)?)?(?: ?(?:Z|[+-][0-9:]{2,8}))?)?"
+)
+"""`datetime.fromisoformat` also accepts other texts, of which it ignores or misreads a part, such as `PM`."""
 _NUMERIC_TIME = re.compile(r"[0-9]{4}[-/.][-/.:_T 0-9]*")
 """Two of these sort as their values if their digits are in the same positions."""
 _DIGIT_MASK = str.maketrans("123456789", "0" * 9)
@@ -144,6 +148,8 @@ def _check_text_comparison(cell: str, operator: Operator, literal: str) -> None:
         is_ambiguous = False
     elif _OTHER_TIME.match(cell) and value is None:
         is_ambiguous = is_literal_time or not is_equality
+    elif _OTHER_TIME.match(literal) and literal_value is None and cell[:1].isdigit() and not is_equality:
+        is_ambiguous = True
     else:
         is_ambiguous = bool(_OTHER_TIME.match(literal)) if is_time else is_literal_time and value is not None
     if is_ambiguous:
@@ -224,7 +230,7 @@ def _parse_time(text: str) -> datetime:
     if match := _MINUTES_WITHOUT_COLON.fullmatch(text):
         start, minute, second, zone = match.groups()
         text = f"{start}:{minute}:{second or '00'}{zone or ''}"
-    if _FRACTION_WITHOUT_SECONDS.fullmatch(text):
+    if not _ISO_TIME.fullmatch(text):
         raise ValueError
     return datetime.fromisoformat(text)
 

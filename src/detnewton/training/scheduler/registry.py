@@ -159,7 +159,8 @@ class ShardRegistry:
         }
         paths = {path for path in absent_paths if old.fingerprints[path] not in moved_fingerprints}
         is_undecided = self.undecided_losses.pop(shard, None) == listing.listing_digest
-        is_first_listing = old.confirmed_revision < context.request_revision
+        queue_position = context.queue_positions.get(self._catalog.snapshot, context.request_revision)
+        is_first_listing = old.confirmed_revision < min(queue_position, context.request_revision)
         if not (paths and context.is_operator_request and (is_first_listing or is_undecided)):
             return paths
         if context.cancelled_revision > old.confirmed_revision and paths.issubset(old.lost_paths):

@@ -112,13 +112,15 @@ def _is_unidentified(catalog: Catalog) -> bool:
     return not any(shard.files for shard in catalog.shards) and any(map(needs_registration, catalog.shards))
 
 
-def identify_snapshots(request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:
+def identify_snapshots(state: ClusterState, request: TrainingRequest, listing: WindowListing) -> list[SnapshotId]:
     """Return the snapshots of `listing`, newest first, each with the time that its own retrain would give it."""
     pattern = request.pattern or derive_pattern(request.snapshot.name) or ""
-    snapshots = [request.snapshot]
+    snapshots, records = [request.snapshot], state.get_model(request.model).snapshots
     for name in (item.catalog.snapshot for item in listing.snapshots[1:]):
         if is_wrapping(pattern):
             snapshots.append(SnapshotId(name, LogicalTime("", find_period_start(pattern, listing.logical_times[name]))))
+        elif name in records and records[name].time:
+            snapshots.append(SnapshotId(name, records[name].time))
         else:
             snapshots.append(parse_snapshot(pattern, name))
     return snapshots

@@ -38,7 +38,7 @@ async def wait_for_return(term: LeaderTerm, driver: MachineDriver, partial: Retr
                 return True
         return True
 
-    snapshots = identify_snapshots(partial.request, files.listing)
+    snapshots = identify_snapshots(term.state, partial.request, files.listing)
     context = build_context(term.state, partial, snapshots, term.config.snapshots.trust_unverified_copies)
     start = RetrainStart(
         retrain_id=partial.id,

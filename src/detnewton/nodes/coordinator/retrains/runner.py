@@ -73,6 +73,8 @@ class RetrainRunner:
         self._snapshots: list[SnapshotId] = []
         self._content: RecordContent | None = None
         """The last one that was executed."""
+        self._listed_revision = retrain.request_revision
+        """That of the last request after which the machine has required listings."""
         self._silence = term.silence_histories.pop(self._key, SilenceHistory())
 
     @property
@@ -132,12 +134,14 @@ class RetrainRunner:
 
     async def _save_registrations(self) -> None:
         if registrations := self._driver.take_registrations():
-            await self._term.execute_command(
-                RegisterShards(registrations, self._snapshots, self.retrain.request.pattern)
-            )
+            request = self.retrain.request
+            model_name = request.model if request.publish else None
+            command = RegisterShards(registrations, self._snapshots, request.pattern, model_name)
+            await self._term.execute_command(command)
 
     async def _save_content(self, decision: CloseRound) -> None:
-        command = RecordContent(*self._key, decision.content_digest, decision.is_content_confirmed)
+        revision = self._listed_revision if decision.is_content_confirmed else 0
+        command = RecordContent(*self._key, decision.content_digest, revision)
         if decision.content_digest and command != self._content and not self.is_renewing:
             self._content = command
             await self._term.execute_command(command)
@@ -208,7 +212,7 @@ class RetrainRunner:
             if attempt.origin is Origin.RETURNED_DATA:  # The partial model is the best start, whatever was requested.
                 initial_model = None if request.settings.warm_start else resume.published_model
             context = await read_review_context(term.log, term.config, request.model, resume, attempt.failed_check)
-            self._snapshots = identify_snapshots(request, files.listing)
+            self._snapshots = identify_snapshots(term.state, request, files.listing)
             is_trusting = term.config.snapshots.trust_unverified_copies
             start = RetrainStart(
                 retrain_id=retrain.id,
@@ -324,7 +328,7 @@ class RetrainRunner:
                 if self.retrain.id in self._term.requested_ids:  # The request may announce a rewrite.
                     self._term.requested_ids.remove(self.retrain.id)
                     is_confirmed, needs_check = self.is_renewing, True
-                    revision = self._term.state.retrains[self.retrain.id].request_revision
+                    revision = self._listed_revision = self._term.state.retrains[self.retrain.id].request_revision
                     await self._driver.call_machine(partial(RetrainMachine.record_request, request_revision=revision))
                 if is_saved := is_confirmed or draft.record.outcome is None:
                     await self._save_commit(draft.set_version(version), seconds)
@@ -338,6 +342,7 @@ class RetrainRunner:
             if not (is_current := await wait_for_first(self._driver.check_listings(), self._wait_for_end())):
                 return is_current is not None
             await self._save_registrations()
+            await self._save_content(decision)
 
     async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
         """The next request goes out first, so that the workers compute while the version is saved.
