@@ -15,6 +15,7 @@ terms of their date: [the source layout](decisions/source-layout.md) lists those
 - [Consensus and recovery](bugs/consensus/README.md)
 - [Backups, restores and the audit](bugs/backups/README.md)
 - [Copies and manifests](bugs/copies/README.md)
+- [Complete snapshots and markers](bugs/completion/README.md)
 - [Reading files](bugs/readers/README.md)
 - [Scoring and exports](bugs/scoring/README.md)
 - [Requests, the queue and the schedule](bugs/control/README.md)

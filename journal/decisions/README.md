@@ -107,6 +107,7 @@
 - [Leader election](leader-election.md)
 - [The exchanges of a failover](failover-exchanges.md)
 - [One state machine for requests, schedules and publications](control-state-machine.md)
+- [One rule orders all writes](write-order.md)
 - [The leader's cost with a long window or many new files](leader-cost.md)
 - [A lost site, a lost mount and stalled relays](lost-site.md)
 

@@ -1,9 +1,12 @@
 # Bugs: backups, restores and the audit
 
 - [The audit rejected lasso records of release 0.2.0](audit-rejects-lasso-of-previous-release.md)
+- [The audit reported a violation of P2 on a replica whose disk had just been replaced](audit-reports-loss-on-replaced-disk.md)
 - [The audit ignored the index of republished versions](audit-skips-republication-index.md)
+- [After a crash, a backup of every disk omitted a confirmed revert](backup-after-crash-omits-confirmed-revert.md)
 - [The backup after an upgrade lacked the last rejection](backup-after-upgrade-lacks-rejection.md)
 - [A backup inside the state directory hid the replicas](backup-copies-earlier-backup.md)
+- [`backup` counted directories instead of replicas](backup-counts-directories.md)
 - [A backup that overlapped an expiry could not be restored](backup-during-expiry-cannot-be-restored.md)
 - [A backup held a finished due time without its publication](backup-has-firing-without-its-publication.md)
 - [A backup of candidates refused the minimum version](backup-of-candidates-refuses-minimum-version.md)
@@ -17,6 +20,9 @@
 - [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
+- [A restore published a deleted model whose deletion entry was damaged](lost-deletion-entry-publishes-deleted-model.md)
+- [After a lost entry, a restore published a pruned model](lost-entry-publishes-pruned-model.md)
+- [The manual's estimate of `--minimum-version` reused a version number](minimum-version-estimate-omits-deletions.md)
 - [An override is refused after a restore, or once its record has expired](rebuilt-record-refuses-override.md)
 - [After a restore, a revert was ignored and a published due time fired again](restore-changes-revert-and-due-time.md)
 - [After a restore, hour-23 replaces the newer hour-00](restore-forgets-name-cycle.md)
@@ -30,6 +36,7 @@
 - [A restore resumed a paused schedule](restore-resumes-paused-schedule.md)
 - [A restore resumed a schedule that release 0.1.0 had paused](restore-resumes-schedule-paused-by-0-1.md)
 - [After a restore, a lost version's number named another model](restore-serves-other-model-under-lost-version.md)
+- [`restore` ignored `--minimum-version` if the backup had no version](restore-without-versions-ignores-minimum-version.md)
 - [A restored model counted as a revert](restored-model-counts-as-revert.md)
 - [A restored override was shown as a revert](restored-override-is-shown-as-revert.md)
 - [A restored replica briefly answered the configured schedule instead of the pause](restored-replica-answers-configured-schedule.md)
@@ -38,5 +45,7 @@
 - [`backup --skip-damaged` of several disks copied an abandoned history](salvage-takes-other-history.md)
 - [A second restore lowered the published version](second-restore-lowers-published-version.md)
 - [A second restore served another model under a version that readers had](second-restore-reuses-published-version.md)
+- [An emptied replica copied the disk of an abandoned restore](second-restore-shares-cluster-id.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
 - [Steps replayed only with the leader's BLAS](wide-lasso-step-fails-replay.md)
+- [One wrong clock deleted the recent records on all replicas](wrong-clock-expires-records-on-all-replicas.md)

@@ -1,17 +1,23 @@
 # Bugs: consensus and recovery
 
+- [An admission removed an eviction's barrier, and a confirmed version was lost](admission-removes-eviction-barrier.md)
 - [Suspected faults of the archive, tried on processes](archive-leads.md)
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
 - [A member that applied no entries was never replaced](corrupt-etcd-index-keeps-two-replicas-unready.md)
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
+- [One flipped bit made a follower confirm a replaced model](corrupt-leader-record-confirms-stale-read.md)
+- [A corrupt blob that nothing needed stayed for over 60 s](corrupt-orphan-outlasts-collection.md)
+- [A corrupt outcome file gave 404 for a published retrain](corrupt-outcome-file-answers-404.md)
+- [One corrupt `history/state` stopped all replicas](corrupt-state-adopts-uncommitted-root.md)
 - [A disk that is lost while another replica rejoins stops the cluster](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
 - [An emptied replica can copy a history that precedes a restore](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
+- [One flipped bit during a failover elected two leaders](flipped-revision-elects-two-leaders.md)
 - [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
 - [A forced recovery ended the resubmission of a rejected hour](forced-recovery-ends-resubmission-after-rejection.md)
 - [After a forced recovery, a published retrain's first id answers `failed`](forced-recovery-fails-published-alias.md)
@@ -21,21 +27,34 @@
 - [A forced recovery published a cancelled retrain](forced-recovery-publishes-cancelled-retrain.md)
 - [A single replica with a full disk was ready until a write failed](full-disk-is-ready-until-write-fails.md)
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
+- [Disks that coefficient files had filled could not be pruned](full-disks-refuse-prune.md)
 - [A leader that was cut off from a site kept its lease if the sites' shards had the same names](handover-ignores-site-with-same-shard-names.md)
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
-- [A handover can go to a replica with more workers but fewer rows](handover-prefers-workers-to-rows.md)
+- [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
+- [A configuration that named a new replica hid a committed eviction](new-configuration-hides-eviction.md)
+- [An old disk filled the intact disks with expired records](old-disk-fills-intact-disks.md)
+- [Two old disks formed a quorum after a growth from three replicas to five (partly open)](old-disks-form-quorum-after-growth.md)
+- [A replica that had run since before a restore imposed its former set of replicas](outside-replica-imposes-membership.md)
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
+- [A paused evictor's barrier blocked every read](paused-evictor-leaves-barrier.md)
+- [A silent replica was never evicted while its member led Raft](paused-raft-leader-is-never-evicted.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
+- [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
+- [A learner that etcd rejected hid a voter from the start rule](rejected-learner-hides-voter.md)
+- [`replica apply` left a coefficient file on one replica](removal-leaves-one-coefficient-file.md)
 - [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
+- [Replacing every replica started an empty history](replacing-every-replica-starts-empty-history.md)
+- [A change of the replicas from before a restore was accepted after it](replica-change-accepted-after-restore.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [`replica replace --address` keeps `etcd_listen_url`](replica-replace-keeps-etcd-listen-url.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
+- [Two disks with room for 1.8 records never saved the round](retried-commit-alternates-between-disks.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
 - [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
@@ -43,7 +62,6 @@
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
+- [A replica whose member could not start prevented every eviction](stopped-member-prevents-eviction.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
-- [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
-- [A corrupt blob that nothing needed stayed for over 60 s](corrupt-orphan-outlasts-collection.md)

@@ -3,11 +3,17 @@
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
+- [The audit checks nothing after a repeated round](audit-stops-at-repeated-round.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
+- [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
+- [A cancelled request's wrong time blocked all later hours](cancelled-logical-time-blocks-later-hours.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
+- [Cancelling a model's first retrain makes its label a feature of another model](cancelled-retrain-releases-label.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
+- [A publication by a leader whose clock was ahead stopped a schedule of recurring names](clock-ahead-publication-stops-schedule.md)
+- [A brief jump of the leader's clock stopped a schedule without a root](clock-jump-stops-schedule-without-root.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
 - [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
 - [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
@@ -18,28 +24,41 @@
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
 - [A delayed cancellation ended a later waiting request](delayed-cancellation-ends-waiting-request.md)
 - [A delayed copy published a cancelled hour](delayed-copy-restarts-cancelled-pending-retrain.md)
+- [Delayed disabled settings undid a later `model resume`](delayed-disabled-schedule-undoes-resume.md)
+- [A model's delayed first request was published after its deletion](delayed-first-request-recreates-deleted-model.md)
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
+- [A delayed request replaced a later repetition while the next hour waited](delayed-request-replaces-later-repetition.md)
 - [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
 - [A delayed request replaced a partial model after a second revert to it](delayed-request-undoes-confirmed-revert.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed revert undid a later request with `allow_older`](delayed-revert-undoes-later-allow-older.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
+- [The retrain of a deleted model continues in the model that replaces it](deleted-retrain-continues-in-successor.md)
 - [A deleted schedule's cycle refuses a counter that skips half of it](deleted-schedule-refuses-skipping-counter.md)
+- [Deleting a model before it has converged releases its label](deletion-before-convergence-releases-label.md)
+- [`model delete` got 409 if the model published meanwhile](deletion-is-refused-after-publication.md)
+- [A deposed leader refused a valid write with 409](deposed-leader-refuses-a-write.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
+- [`--files-from` takes a byte order mark for part of the first path](file-list-keeps-byte-order-mark.md)
 - [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
 - [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
+- [A follow-up publishes during a pause](follow-up-publishes-during-pause.md)
 - [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
+- [A model's former label becomes a feature 100 retrains after a label change](former-label-is-released-by-expiry.md)
 - [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
+- [A lost control state releases a deleted model's label](lost-control-state-releases-label.md)
+- [After a skipped entry, the resubmission of a correction trains nothing](lost-correction-is-reported-as-published.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [A request that merges into an automatic follow-up does not renew the deadline](merged-request-keeps-old-deadline.md)
+- [A new leader runs each of a model's retrains several times at once](new-leader-runs-retrain-several-times.md)
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
@@ -51,11 +70,13 @@
 - [An override failed a delayed candidate](override-fails-delayed-candidate.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
+- [A partial id model got no follow-up](partial-id-model-gets-no-follow-up.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
+- [`model promote` reported a version that it left out of service](repeated-promotion-reports-success.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
 - [A running repetition undid an override](repeated-request-undoes-override.md)
 - [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)
@@ -73,11 +94,17 @@
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
+- [A request whose coefficient file is pruned or lost is never trained again](request-without-coefficient-file-is-never-retrained.md)
+- [A resubmission after a deletion blocks the leader's event loop](resubmission-after-deletion-freezes-leader.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
 - [A retrain that spans the upgrade can be repeated after its revert](retrain-spanning-upgrade-is-repeated.md)
 - [A revert silently ended a request for corrected files](revert-ends-corrected-request.md)
+- [A revert records its version's sampling rate for files that now have another](revert-replaces-rate-of-rewritten-files.md)
+- [A revert to an expired retrain of a recurring name ends the due retrain](revert-to-expired-retrain-ends-due-retrain.md)
+- [A label change could not be reverted to a promoted version](revert-to-promoted-version-is-refused.md)
 - [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
 - [The upgrade's new manifests let a repeated request undo a revert](rewritten-manifest-lets-repetition-undo-revert.md)
+- [A running request replaced a later repetition of the model in service](running-request-replaces-later-repetition.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
@@ -87,6 +114,7 @@
 - [A schedule refused patterns with a month's name](schedule-refuses-month-names.md)
 - [A schedule did not take keys such as `daynr` for units of time](schedule-refuses-time-key-with-suffix.md)
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
+- [A schedule publishes a cancelled retrain once its record has expired](schedule-repeats-expired-cancellation.md)
 - [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
 - [A schedule skipped new files under a reverted name, and resubmitted other reverted hours](schedule-skips-reused-name.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
@@ -95,9 +123,12 @@
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
 - [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
+- [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
+- [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
+- [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
 - [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
+- [The version list of a recreated model depended on `limit`](version-list-depends-on-limit.md)
 - [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
-- [A deposed leader refused a valid write with 409](deposed-leader-refuses-a-write.md)

@@ -4,26 +4,38 @@
 - [One bad sector excluded a whole worker](bad-sector-in-unused-column-excludes-worker.md)
 - [Rows counted twice after a compaction during a retrain](compaction-counts-rows-twice.md)
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
+- [Decoded bytes were not compared if the task had no block list](decoded-bytes-are-not-compared-without-blocks.md)
 - [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
 - [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
 - [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
 - [Two equal stale copies were trained on](equal-stale-copies.md)
 - [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
 - [Files that an outdated manifest lacked were dropped](file-outside-manifest-is-dropped.md)
+- [A follow-up declared full coverage without the rows that a disk had lost](follow-up-declares-lost-rows-complete.md)
 - [One hour with a cross-site copy disabled a site's checks in later hours](former-copy-holder-disables-site-checks.md)
 - [A growing copy of a 1% shard restarted the retrain](growing-copy-restarts-retrain.md)
 - [A half-written first snapshot was published (partly open)](half-written-first-snapshot-is-published.md)
+- [A designated worker's hung disk blocked its standby](hung-designated-disk-blocks-standby.md)
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
+- [A late shard removed other shards' lost files from the coverage](late-shard-erases-lost-files.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
 - [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
 - [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
+- [A pool trained on a sole stale copy](pool-trains-on-sole-stale-copy.md)
+- [A second model trained on a corrupt copy through an unverified preload](preloaded-columns-skip-verification.md)
+- [Without a root, a recurring name published the previous cycle's files](recurring-name-republishes-old-files.md)
+- [A disk that was refilled marker first defined a shorter shard](refilled-disk-defines-shorter-shard.md)
+- [Columns that failed verification stayed in shared tiles](rejected-columns-stay-in-shared-tiles.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
+- [Without a root, the resubmission of a corrected snapshot trained nothing](resubmission-ignores-correction.md)
+- [A retrain published rows that had been replaced on a worker's disk](retrain-publishes-replaced-rows.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
 - [A checksum file counted as rsync's, and rsync's `.gz` file did not](rsync-names-are-misclassified.md)
 - [A change between a fingerprint's samples passed](sampled-fingerprint-misses-change.md)
 - [A shard's worker trained on a file that a job had removed](shard-worker-trains-on-removed-file.md)
+- [A shared load's failed verification missed a member](shared-load-failure-misses-a-member.md)
 - [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)
 - [One slow disk with 1% of the rows blocked every round](slow-disk-blocks-every-round.md)
 - [A shard worker's sole stale copy was trained on](sole-stale-copy-of-shard-worker.md)
@@ -31,6 +43,7 @@
 - [A rejected copy decided the categories](stale-copy-decides-encoding.md)
 - [A stale copy whose files had other names passed the manifest](stale-copy-with-other-names-passes-manifest.md)
 - [A truncated file in the root overrode the manifest](stale-root-file-overrides-manifest.md)
+- [A standby supplied a shard's files from before a correction](standby-supplies-files-before-correction.md)
 - [A throttled listing was taken for an empty one](throttled-listing-with-manifest-omits-files.md)
 - [A throttled listing undid a revert](throttled-listing-with-manifest-undoes-revert.md)
 - [`train` ignored the manifest](train-ignores-manifest.md)

@@ -3,8 +3,11 @@
 - [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
+- [One extreme cell made its column underflow, and the model claimed convergence](extreme-cell-underflows-its-column.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
+- [Shards that arrived one after another used up `max_rounds`](late-shards-exhaust-max-rounds.md)
+- [A late split without selected rows raised ZeroDivisionError](late-split-without-weight-raises.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
 - [A few nulls in a timestamp column remove its slope](null-in-timestamp-column-stops-publication.md)
 - [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
@@ -14,5 +17,6 @@
 - [Shares between 0 and 1 beside timestamps ended unconverged](shares-with-maximum-one-are-not-shifted.md)
 - [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
 - [A reader's rounding of large terms (partly open)](timestamp-pair-no-convergence.md)
+- [Unselected rows set a column's shift and unit](unselected-rows-set-shift-and-unit.md)
 - [One cell of 0 stopped publication](zero-in-positive-column-stops-publication.md)
 - [Ordinary columns beside timestamps ended unconverged (partly open)](zero-inflated-columns-prevent-convergence.md)

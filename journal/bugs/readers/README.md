@@ -1,6 +1,9 @@
 # Bugs: reading files
 
+- [An absent delete file of an older hour blocked every window that reached it](absent-delete-file-blocks-a-window.md)
 - [A CSV file that pandas and Spark write for different cells was read as pandas'](ambiguous-backslash-escapes.md)
+- [Any site read the Iceberg files that predate `site_partition`](any-site-reads-files-before-the-site-key.md)
+- [`--ids` refused a UUID column that PyIceberg or `pyarrow` wrote](arrow-uuid-ids-refused.md)
 - [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
@@ -13,11 +16,18 @@
 - [A configured marker was read as data](configured-marker-is-read-as-data.md)
 - [A corrupt length in a compressed Arrow file made `train` wait without end](corrupt-arrow-buffer-length-hangs-train.md)
 - [One flipped bit in an Arrow file ended every worker](corrupt-arrow-file-crashes-pool.md)
+- [One corrupt response made an intact file invalid](corrupt-response-invalidates-intact-file.md)
 - [A corrupt file made a healthy one invalid](corrupt-sibling-fails-healthy-file.md)
 - [A CSV part that was cut at the end of a line, or emptied in an object store, lost rows (partly open)](csv-part-cut-at-line-end.md)
+- [`where` compared a CSV file's times as text](csv-times-are-compared-as-text.md)
 - [The shard `base_20270101` was taken for Hive's](dated-base-directory-is-refused-as-hive.md)
 - [The shard `delta_2027_01` was taken for Hive's](dated-delta-directory-is-refused-as-hive.md)
 - [One column was read with two decimal separators](decimal-separator-differs-within-column.md)
+- [A deleted row defined a vector column's length](deleted-row-defines-a-vectors-length.md)
+- [A partition whose rows were all deleted completed the earlier hours](deleted-rows-complete-an-open-hour.md)
+- [Delta's column mapping mode `name` was matched by field id](delta-mode-name-is-matched-by-field-id.md)
+- [A Delta table with a Spark ML vector column could not be opened](delta-table-with-spark-vectors-is-refused.md)
+- [One Delta timestamp partition was several segments and categories](delta-timestamp-key-is-split-by-spelling.md)
 - [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
 - [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
 - [A shard without rows was refused for its columns](empty-shard-is-refused.md)
@@ -26,9 +36,18 @@
 - [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
 - [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
 - [A default Feather file within the documented limit was refused](feather-within-documented-limit-is-refused.md)
+- [`train` refused one file of a Delta table as no partition](file-of-a-table-is-refused-as-a-partition.md)
+- [One row with a future time completed a partial hour](future-row-completes-a-partial-hour.md)
+- [A GCS object with `Content-Encoding: gzip` was cut at its compressed size](gcs-content-encoding-cuts-an-object.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
+- [`where` compared the key of Iceberg's `hour` transform as text](iceberg-hour-key-is-compared-as-text.md)
+- [An Iceberg key mixed the values of two transforms](iceberg-key-mixes-two-transforms.md)
+- [An Iceberg window took the wrong days of an unpadded text key](iceberg-window-skips-unpadded-dates.md)
+- [`where` read the INT96 timestamp 9999-12-31 as 1816](int96-timestamp-overflows-in-where.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
+- [`predict --keep` wrote a table's struct under its stored field names](kept-struct-has-stored-field-names.md)
+- [An id without a key was read as the hour](keyless-id-is-read-as-the-hour.md)
 - [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
@@ -38,22 +57,33 @@
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
+- [A marker in a table's directory `hour=9` was not found](partition-marker-is-not-found-below-hour-10.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
+- [After a Delta table was restored, the leader kept the withdrawn commit's files](restored-delta-table-keeps-withdrawn-files.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
 - [Several Arrow files of one large batch exceeded the memory limit](several-arrow-files-exceed-memory-limit.md)
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
+- [A stale `version-hint.text` selected replaced rows](stale-iceberg-version-hint.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
+- [A table's held-out rows depended on their labels](table-holdout-depends-on-the-label.md)
+- [A table's log above a directory without a key was not found](table-log-above-a-keyless-directory.md)
+- [A table's log ignored the store's endpoint, authority and timeouts](table-log-ignores-the-stores-settings.md)
+- [`45.300` was read as 45.3 beside an excluded column of decimal commas](thousands-point-beside-an-excluded-decimal-comma.md)
 - [`45.300` was read as a fraction beside a column of decimal commas (partly open)](thousands-points-beside-decimal-commas.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
+- [A window found no older hour for `ts=2027-03-01T06:00:00`](timestamp-key-window-finds-no-older-hour.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
 - [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit (open for remote files)](unmeasured-batches-exceed-memory-limit.md)
 - [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
+- [A partition that was submitted as `hour=4` lost its verdict and its sampling rate](unpadded-hour-loses-its-verdict-and-rate.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
+- [`where` refused a table's file that predates one of its columns](where-refuses-a-file-before-its-column.md)
+- [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)

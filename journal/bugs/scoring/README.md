@@ -1,7 +1,14 @@
 # Bugs: scoring and exports
 
+- [Distinct binary ids shared one coefficient](binary-ids-share-a-coefficient.md)
+- [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)
+- [A cross scored the cell 1 of a boolean column as unseen](cross-ignores-type-of-feature.md)
+- [A connection that was cut inside the headers ended `follow_models`](cut-in-headers-ends-follower.md)
+- [A damaged cache file was served as the confirmed model](damaged-cache-file-is-confirmed.md)
 - [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
 - [The score of a vector of Python decimals depends on the other rows](decimal-vector-score-depends-on-batch.md)
+- [After `model delete`, a client reported an outage](deleted-model-reported-as-outage.md)
+- [Saving a dense model over an id model left the coefficient file](dense-save-keeps-coefficient-file.md)
 - [Earlier releases score a model with inexact aliases differently](earlier-readers-ignore-inexact-aliases.md)
 - [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
@@ -19,10 +26,19 @@
 - [A float32 category above 2^24 scored as unseen in a CSV file](float32-category-differs-in-csv.md)
 - [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
 - [Two float64 values with one float32 text became one category](float64-values-share-a-float32-text.md)
+- [A follower confirmed a deleted model](follower-confirms-deleted-model.md)
+- [A fork during a cache write hung the child](fork-during-cache-write-hangs-child.md)
+- [A fork while another thread built the id index hung the child](fork-during-first-score-hangs-child.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
+- [An id model's start during an outage took up to 15 s instead of 4](id-model-start-waits-for-frozen-replicas.md)
+- [The 95% interval of `evaluate --baseline` covered 67% if the models differed in a rare feature](interval-is-too-narrow-for-rare-feature.md)
+- [`predict` took 2.9 GB for a 5 MB file if the model crossed two lists](list-cross-expands-whole-row-group.md)
+- [A list of candidates in a cross-only column was scored as one row](list-in-cross-only-column-is-one-row.md)
+- [`predict` scored a list in a CSV file as one unseen id](list-in-csv-is-one-unseen-id.md)
 - [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
@@ -31,6 +47,13 @@
 - [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
+- [A proxy's 408 or 429 ended `follow_models`](proxy-refusal-ends-follower.md)
+- [`get_model()` reported an outage if its version was pruned before the download](pruned-version-reported-as-outage.md)
+- [A replaced model stayed confirmed while its successor could not be downloaded](replaced-model-stays-confirmed.md)
+- [One row was refused if its sparse vector was a SciPy matrix](row-with-sparse-matrix-is-refused.md)
+- [One row was refused if its scalars were struct fields and it had a list of ids](row-with-struct-and-id-list-is-refused.md)
+- [One row was refused if an id field was an element of a vector](row-with-vector-element-id-is-refused.md)
+- [`evaluate --by` split a flag's categories by the files' column types](segments-split-by-column-type.md)
 - [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
 - [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
@@ -39,3 +62,5 @@
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
 - [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
 - [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)
+- [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
+- [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)

@@ -1,7 +1,11 @@
 # Bugs: the release gate and windows
 
+- [A backtest discarded its results at an incomplete hour](backtest-aborts-on-incomplete-hour.md)
+- [A local backtest never ended if an hour had no data file](backtest-hangs-on-empty-hour.md)
+- [A cluster's backtest ignored the configured pattern](backtest-ignores-configured-pattern.md)
 - [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
 - [Closing a site delayed every window](closed-site-delays-windows.md)
+- [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
@@ -48,6 +52,7 @@
 - [In a window, the gate rejects a correct offset that changes as the features drift (open)](gate-rejects-correct-offset-in-window.md)
 - [The gate blamed a correct offset for the drift of the features (partly open)](gate-rejects-correct-offset-under-drift.md)
 - [With a strong `l2`, the gate rejects a correct offset that widens (open)](gate-rejects-correct-offset-with-strong-l2.md)
+- [The gate rejected the correction of an id model's snapshot](gate-rejects-correction-of-id-model.md)
 - [The gate rejected a model without a useless column in a less predictable hour](gate-rejects-dropped-noise-column-under-drift.md)
 - [The gate rejected an equal model whose feature had become the offset](gate-rejects-feature-moved-to-offset.md)
 - [Sampling weights got healthy hours rejected](gate-rejects-healthy-hours-with-sampling-weights.md)
@@ -63,11 +68,13 @@
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
 - [A holdout without clicks disabled the loss check](holdout-without-clicks-disables-loss-check.md)
+- [A window of an id model without dense features ended in an internal error](id-window-without-dense-features.md)
 - [The range of large integers was read from another site's files](integer-range-reads-another-site.md)
 - [One invalid file in the first hour gets healthy hours rejected (open)](invalid-first-file-blocks-healthy-hours.md)
 - [A late older hour made a retired site required again](late-older-hour-undoes-site-retirement.md)
 - [The rows of a late site entered windows without a verdict](late-site-enters-window-without-verdict.md)
 - [Clicks that are lost during a sale pass the gate (open)](lost-clicks-during-sale.md)
+- [Enabling a holdout got a healthy id model rejected](new-holdout-rejects-id-model.md)
 - [A new model applied the present sampling rate to hours of another rate](new-model-applies-new-sampling-rate-to-old-hours.md)
 - [A new model did not see the sampling rates of a model with long settings](new-model-applies-new-sampling-rate-with-long-settings.md)
 - [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
@@ -94,6 +101,7 @@
 - [After a revert to an expired version, the gate judged by the withdrawn mistake](revert-to-expired-version-keeps-withdrawn-baseline.md)
 - [A revert to a very old version gets healthy hours rejected](revert-to-old-version-loses-baseline.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
+- [Late labels in older hours removed them from an id model's window](rewritten-hours-leave-id-window.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
