@@ -8,6 +8,7 @@ import logging
 import signal
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,13 +21,14 @@ from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.security.credentials import CredentialLayout
 from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.recovery.reconfiguration import ChangeDelayedError
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.consensus.store import Put, StoreError, ValueEquals
 
 
 class Replica:
-    def __init__(self, consensus):
-        self.consensus = consensus
+    def __init__(self, consensus, config):
+        self.consensus, self.config = consensus, config
         self.leadership = self.separation = None
         self.resignation = asyncio.Event()
 
@@ -67,6 +69,17 @@ class Replica:
     async def force_recovery(self):
         self.consensus.force_recovery()
 
+    async def apply_configured_replicas(self):
+        """Make one step of `replica apply` if this replica leads. Return whether the configured set is in effect."""
+        reconfiguration = self.consensus.reconfiguration
+        with suppress(ChangeDelayedError):
+            if leadership := self.leadership:
+                if (membership := await reconfiguration.plan_change(self.config.replicas, ())) is None:
+                    return True
+                await reconfiguration.confirm_voters()
+                await reconfiguration.commit_change(membership, leadership.fence)
+        return False
+
     async def block_event_loop(self, seconds):
         time.sleep(seconds)
 
@@ -97,10 +110,16 @@ async def run_replica(config, name, data_directory, layout):
     async with (
         aiohttp.ClientSession() as session,
         open_consensus(
-            config, name, data_directory, session=session, certificates=certificates, before_voting=repair_archive
+            config,
+            name,
+            data_directory,
+            session=session,
+            certificates=certificates,
+            before_voting=repair_archive,
+            read_configured_names=lambda: [replica.name for replica in config.replicas],
         ) as consensus,
     ):
-        replica = Replica(consensus)
+        replica = Replica(consensus, config)
         application = web.Application()
         application.add_routes([*consensus.routes, web.post("/test/{method}", replica.handle_request)])
         runner = web.AppRunner(application, access_log=None)

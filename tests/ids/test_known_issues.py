@@ -1,0 +1,63 @@
+"""Open bugs of id models."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from scipy import sparse
+from scipy.special import expit
+
+from detnewton.storage.log.index import VersionIndex
+from testing.commands import run_audit, run_command
+from testing.id_problems import fit_problem, generate_problem
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.retrains import retrain_hour
+from tests.validation.campaign_hours import write_hour
+
+ROW_COUNT = 4000
+
+
+def generate_columns(seed, row_count=20_000):
+    generator = np.random.default_rng(seed)
+    x, ads = generator.normal(size=row_count), generator.integers(0, 100, row_count)
+    return {"x": x, "ad": ads, "label": (generator.random(row_count) < expit(x + np.cos(ads) - 2)) * 1}
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    return start_cluster(tmp_path / "data", "--workers=1", "--ids=ad", replica_count=1)
+
+
+@expect_known_issue("the check of shuffled ids needs a model in service")
+def test_first_window_skips_an_hour_with_shuffled_ids(cluster):
+    for hour in range(3):
+        columns = generate_columns(hour)
+        if hour == 1:
+            np.random.default_rng(0).shuffle(columns["ad"])
+        write_hour(cluster, hour, columns)
+    status = retrain_hour(cluster, 2, window=3)
+    assert status.state == "published", status.reason
+    check_expectation("hour-1" in status.skipped_snapshots, status.skipped_snapshots)
+
+
+@expect_known_issue("a lost vector equals an expired one")
+def test_audit_reports_a_lost_vector_of_a_retained_round(cluster):
+    write_hour(cluster, 0, generate_columns(0))
+    version = retrain_hour(cluster, 0).version
+    cluster.stop()
+    assert run_audit(cluster.state_directory)["expired_count"] == 0
+    index = VersionIndex(cluster.state_directory / "replicas/replica-0")
+    entry = index.read_entry(version).entry
+    index.blobs.get_path(entry.vector_digests[0]).unlink()
+    result = run_command("audit", "--state-directory", cluster.state_directory)
+    check_expectation(result.returncode == 1, result.stdout)
+
+
+@expect_known_issue("the certificate divides the gradient's rounding error by id_l2")
+def test_sparse_vector_with_timestamps_converges():
+    problem = generate_problem(ROW_COUNT)
+    times = np.float32(1.7e9 + np.random.default_rng(0).integers(0, 3600, (ROW_COUNT, 1)))
+    problem = dataclasses.replace(problem, fields=problem.fields | {"vector": sparse.csr_array(np.float64(times))})
+    result = fit_problem(problem).updates[-1].dense
+    check_expectation(result.failure is None, result.failure)

@@ -1,0 +1,87 @@
+"""Open bugs of scoring and of the identity of categories."""
+
+from contextlib import suppress
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton import Model
+from detnewton.errors import InputError
+from detnewton.model.encoding import CategoryType, Encoding, InputColumn
+from testing.exports import load_onnx, load_skops
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.models import build_encoded_model
+from testing.tables import train_model
+from tests.ids import write_stored_models
+
+
+def build_integer_model(*categories):
+    column = InputColumn("x", categories, category_type=CategoryType.INTEGER)
+    return build_encoded_model(Encoding(columns=(column,), matches_values=True))
+
+
+@expect_known_issue("a stored model keeps the keys of its release")
+def test_id_model_of_release_0_5_scores_a_uuid_as_text_or_refuses_it():
+    model = Model.load(write_stored_models.OUTPUT_DIRECTORY / "binary_ids.json")
+    row = {name: column[0].as_py() for name, column in write_stored_models.COLUMNS.items()}
+    value = write_stored_models.UUIDS[2]
+    expected = model.compute_margins(row | {"uuid": value.bytes})
+    with suppress(InputError):
+        margins = model.compute_margins(row | {"uuid": str(value)})
+        check_expectation(margins == expected, (margins, expected))
+
+
+@expect_known_issue("a model of release 0.4.0 does not state the type of its categories")
+def test_untyped_model_matches_a_widened_float16_or_refuses_it():
+    model = build_encoded_model(Encoding(columns=(InputColumn("x", ("0.1", "0.7")),), matches_values=True))
+    expected = model.compute_margins({"x": ["0.1", "0.7"]})
+    with suppress(InputError):
+        margins = model.compute_margins({"x": np.float16([0.1, 0.7]).astype(np.float64)})
+        check_expectation((margins == expected).all(), (margins, expected))
+
+
+@expect_known_issue("an export sees only the cell's text")
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_gives_no_score_to_a_rounded_float32_id(tmp_path, load_export):
+    model, frame = build_integer_model("16777216", "16777217"), pd.DataFrame({"x": np.float32([16777217])})
+    with pytest.raises(InputError):
+        model.predict_proba(frame)
+    scores = load_export(model, tmp_path)(frame)
+    check_expectation(np.isnan(scores).all(), scores)
+
+
+@expect_known_issue("an export has a finite table of spellings")
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_scores_an_integer_with_an_exponent_as_the_model_does(tmp_path, load_export):
+    model, frame = build_integer_model("1", "7"), pd.DataFrame({"x": ["7", "70e-1"]})
+    scores = load_export(model, tmp_path)(frame)
+    assert scores[0] == pytest.approx(model.predict_proba(frame)[0])
+    check_expectation(np.allclose(scores, model.predict_proba(frame)), scores)
+
+
+@expect_known_issue("variable-length binary is read as text, without its padding")
+def test_binary_categories_that_differ_in_padding_bytes_stay_distinct(tmp_path):
+    rows = pa.table({"code": [b"\x01\x20", b"\x01\x09", b"\x02\x02"] * 20, "label": [0, 1] * 30})
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    with suppress(InputError):
+        categories = train_model(tmp_path, categorical=("code",)).encoding.columns[0].categories
+        check_expectation(len(categories) == 3, categories)
+
+
+@pytest.mark.parametrize(
+    "outlier_count",
+    [3, pytest.param(10, marks=expect_known_issue("the origin omits only four extreme values on each side"))],
+)
+def test_distinct_outliers_do_not_change_the_slope_of_a_column_with_nulls(tmp_path, outlier_count):
+    generator, row_count = np.random.default_rng(0), 20_000
+    values = generator.normal(size=row_count)
+    labels = generator.logistic(size=row_count) < values - 2
+    values[:outlier_count], labels[:outlier_count] = 1e9 * np.arange(1, outlier_count + 1), True
+    values[100::500] = np.nan
+    pq.write_table(pa.table({"x": values, "label": labels}), tmp_path / "rows.parquet")
+    model = train_model(tmp_path, missing="indicator")
+    slope = model.coefficients[model.feature_names.index("x")]
+    check_expectation(slope == pytest.approx(1, rel=0.1), slope)

@@ -1,0 +1,48 @@
+"""Open bugs of shards on the workers' disks. In memory."""
+
+import pytest
+
+from testing.known_issues import check_expectation, expect_known_issue
+from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, PrivateDiskRetrain
+from tests.training.shard_disks import SHARDS, DiskCluster, Writer
+
+
+class UncheckedCluster(DiskCluster):
+    def check_model(self, model):
+        """The test checks which rows were published."""
+
+
+def deliver_hour(writer):
+    for shard in SHARDS:
+        writer.create_files(shard)
+        writer.deliver_files(shard)
+
+
+@expect_known_issue("the listing equals that of the current cycle's files")
+@pytest.mark.parametrize("cause", ["missed_cycle", "copied_again"])
+def test_recurring_name_does_not_publish_the_files_of_an_earlier_cycle(cause):
+    cluster = UncheckedCluster(writer := Writer(0))
+    deliver_hour(writer)
+    cluster.fire_schedule(1)
+    cluster.run_attempt()
+    assert cluster.publication_count == 1
+    if cause == "missed_cycle":
+        deliver_hour(writer)
+    else:
+        writer.disks.clear()
+        for shard in SHARDS:
+            writer.deliver_files(shard)
+    cluster.fire_schedule(3)
+    cluster.run_attempt()
+    check_expectation(cluster.publication_count == 1, cluster.retrain.attempt.state)
+
+
+@expect_known_issue("without a standby, the listing equals that after a deliberate deletion")
+def test_request_does_not_take_a_half_refilled_disk_for_the_whole_shard():
+    first = PrivateDiskRetrain()
+    first.set_files("s", CURRENT)
+    assert first.get_readers().keys() == CURRENT.keys()
+    retrain = PrivateDiskRetrain(first.stored, context=LATER_REQUEST)
+    retrain.set_files("s", FIRST)
+    readers = retrain.get_readers(30)
+    check_expectation(readers.keys() != FIRST.keys(), readers)
