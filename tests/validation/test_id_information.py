@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import retrain_hour
 from tests.validation.campaign_hours import write_hour
 
@@ -36,7 +37,7 @@ def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluste
     assert retrain_hour(cluster, 5).state == "published"
 
 
-CANCELLED_GAIN = pytest.mark.xfail(strict=True, reason="the older snapshots' effects cancel the candidate's gain")
+CANCELLED_GAIN = expect_known_issue("the older snapshots' effects cancel the candidate's gain")
 
 
 @pytest.mark.parametrize("window", [2, pytest.param(4, marks=CANCELLED_GAIN)])
@@ -44,10 +45,12 @@ def test_renumbered_ids_are_fit_in_a_window(cluster, window):
     for hour in range(1, window - 1):
         write_hour(cluster, hour, generate_columns(hour))
     write_hour(cluster, window - 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
-    assert retrain_hour(cluster, window - 1, window=window).state == "published"
+    status = retrain_hour(cluster, window - 1, window=window)
+    assert status.state in ("published", "rejected"), status.reason
+    check_expectation(status.state == "published", status.reason)
 
 
-@pytest.mark.xfail(strict=True, reason="the noisy loss of a small hour excuses a third of the optimism")
+@expect_known_issue("the noisy loss of a small hour excuses a third of the optimism")
 def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     write_hour(cluster, 1, generate_columns(1, 3000))
     status, rows = retrain_hour(cluster, 1), generate_columns(2)
@@ -56,4 +59,4 @@ def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     loss, served_loss = np.logaddexp(0, margins * (1 - 2 * rows["label"])).mean(axis=1)
     expected_ratio = status.gate.expected_log_loss / status.gate.overall.current.log_loss
     assert status.state == "rejected"
-    assert expected_ratio - 1 == pytest.approx(loss / served_loss - 1, rel=0.35)
+    check_expectation(expected_ratio - 1 == pytest.approx(loss / served_loss - 1, rel=0.35), expected_ratio)

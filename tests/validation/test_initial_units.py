@@ -3,13 +3,14 @@
 import numpy as np
 import pytest
 
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.site_hours import build_currency_hour
 from tests.validation.trainer import Trainer, judge_hours
 
 
 @pytest.mark.parametrize(
     "has_returned_site",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="The units may be the returned site's."))],
+    [False, pytest.param(True, marks=expect_known_issue("The units may be the returned site's."))],
 )
 def test_an_hour_with_a_minority_of_rows_in_other_units_does_not_revise_provisional_units(has_returned_site):
     trainer, hours = Trainer(window=3), [build_currency_hour(number, small_site_unit=1) for number in range(3)]
@@ -18,7 +19,8 @@ def test_an_hour_with_a_minority_of_rows_in_other_units_does_not_revise_provisio
         if not has_returned_site:
             del hour.sites["south"]
     next(iter(hours[1].sites.values()))["price"][:2000] *= 1000
-    assert "column 'price' has other units" in "; ".join(judge_hours(trainer, hours[1:2])[0])
+    violations, _ = judge_hours(trainer, hours[1:2])
+    check_expectation("column 'price' has other units" in "; ".join(violations), violations)
     assert judge_hours(trainer, hours[1:]) == ([], ["hour-1"])
 
 

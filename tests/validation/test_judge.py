@@ -3,6 +3,7 @@ import pytest
 
 from detnewton.formats.codec import encode_value
 from detnewton.legacy.gate_baseline import convert_checkpoint
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.ordinary_traffic import generate_ordinary_hours
 from tests.validation.site_hours import SITES, build_hour, start_trainer
 from tests.validation.trainer import Trainer
@@ -180,11 +181,11 @@ def test_inverted_labels_are_rejected_at_a_high_click_rate_and_accepted_by_an_ov
     assert trainer.run_retrain([build_hour(2, intercept=-1.0)]).violations == []
 
 
-@pytest.mark.xfail(strict=True, reason="its rows have the distribution of an accepted hour before the sale")
+@expect_known_issue("its rows have the distribution of an accepted hour before the sale")
 def test_an_hour_of_a_sale_that_has_lost_half_of_its_clicks_is_rejected():
     trainer, _ = start_trainer(window=1)
     trainer.run_retrain([build_hour(6, intercept=-1.0)])
     hour = build_hour(7, intercept=-1.0)
     for columns in hour.sites.values():
         columns["label"] &= np.arange(3000) % 2 == 0
-    assert trainer.run_retrain([hour]).violations
+    check_expectation(trainer.run_retrain([hour]).violations, "published")

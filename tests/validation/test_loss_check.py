@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.validation.baseline import build_unknown_baseline
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.population import Population
 from tests.validation.trainer import Hour, Trainer
 
@@ -102,10 +103,11 @@ def test_row_count_stands_in_for_the_volume_of_a_model_without_a_baseline(row_co
     assert bool(result.violations) == (row_count == 2000) == (measure_increase(population, result, served) > 0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="at 3 clicks for each feature, models of equal volume differ by 5% by chance")
+@expect_known_issue("at 3 clicks for each feature, models of equal volume differ by 5% by chance")
 def test_no_model_of_a_small_hour_is_published_if_it_is_5_percent_worse_by_chance():
     population, trainer = Population(9, 20, 0.03), Trainer()
     for _ in range(2):
         served = trainer.run_retrain([population.draw_hour(2000)]).model
     result = trainer.run_retrain([population.draw_hour(2000)])
-    assert result.violations or measure_increase(population, result, served) <= 0.05
+    increase = measure_increase(population, result, served)
+    check_expectation(result.violations or increase <= 0.05, increase)

@@ -72,7 +72,7 @@ def build_drifted_hour(number, deviation, coefficient):
     [
         (0.3, 0.9),
         (0.9, 0.3),
-        pytest.param(0.9, 0.0, marks=pytest.mark.xfail(strict=True, reason="A lost offset has the same rows.")),
+        pytest.param(0.9, 0.0, marks=expect_known_issue("A lost offset has the same rows.")),
     ],
 )
 def test_a_correct_offset_is_not_blamed_for_the_drift_of_a_feature(old_deviation, new_deviation, window):
@@ -80,7 +80,7 @@ def test_a_correct_offset_is_not_blamed_for_the_drift_of_a_feature(old_deviation
     trainer.run_retrain(hours[:1])
     trainer.run_retrain(hours)
     result = trainer.run_retrain([*hours, build_drifted_hour(2, new_deviation, 0.9)])
-    assert (result.violations, result.skipped) == ([], {})
+    check_expectation((result.violations, result.skipped) == ([], {}), (result.violations, result.skipped))
 
 
 @pytest.mark.parametrize("deviations", [(1e-4, 1e-3), (1e-3, 0.0), (0.0, 0.2)])

@@ -11,6 +11,7 @@ import pytest
 from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
 from detnewton.security.credentials import CredentialLayout
 from detnewton.storage.consensus.etcd.member import EtcdMember
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until
 from tests.storage.consensus.databases import (
     CURRENT_VALUE,
@@ -106,7 +107,7 @@ def test_restarted_replica_does_not_copy_the_damaged_database_of_the_leader(star
     [
         (False, False),
         (True, False),
-        pytest.param(False, True, marks=pytest.mark.xfail(strict=True, reason="nothing shows which one is intact")),
+        pytest.param(False, True, marks=expect_known_issue("nothing shows which one is intact")),
     ],
 )
 def test_replica_that_is_behind_the_log_does_not_vote_with_a_copy_of_a_damaged_database(
@@ -132,7 +133,7 @@ def test_replica_that_is_behind_the_log_does_not_vote_with_a_copy_of_a_damaged_d
             values.add(replicas.call_replica("c", "read_value", key="setting"))
         time.sleep(0.1)
     assert values <= {CURRENT_VALUE}
-    assert values or not must_serve
+    check_expectation(values or not must_serve, values)
 
 
 def test_disk_on_which_etcd_hangs_at_its_start_is_replaced(start_replica_set):

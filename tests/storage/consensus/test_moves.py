@@ -1,9 +1,12 @@
 """Replicas that change their addresses, with real etcd members."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until
 
 
@@ -55,11 +58,14 @@ def test_moved_replicas_that_the_first_quorum_needs_are_verified(
     assert [replicas.read_version(name) for name in names] == [1] * replica_count
 
 
-@pytest.mark.xfail(strict=True, reason="etcd resumes with the peer URLs in its log")
+@expect_known_issue("etcd resumes with the peer URLs in its log")
 def test_majority_that_moves_while_all_are_stopped_forms_a_quorum(start_replica_set):
     replicas = start_replica_set()
     replicas.kill_replicas("abc")
     for name in "abc":
         move_replica(replicas, name)
     replicas.start_replicas("abc")
-    wait_until(lambda: all(replicas.get_problem(name) is None for name in "abc"), 25)
+    deadline = time.monotonic() + 25
+    while (problems := list(filter(None, map(replicas.get_problem, "abc")))) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    check_expectation(not problems, problems)

@@ -7,6 +7,7 @@ from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery import planning
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Rejoin, Resume, plan_start
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.storage.consensus.membership_model import check_scenario
 from tests.storage.consensus.recovery_model import DAMAGED_STATES, INTACT_STATES, find_violations
 
@@ -66,10 +67,11 @@ def test_model_finds_the_loss_if_the_plan_ignores_a_removed_member_that_may_run(
     assert "unsafe" in list_violation_kinds("abcd: drop d", counts_removed_member=False)
 
 
-@pytest.mark.xfail(strict=True, reason="two logs that precede the fourth promotion are a quorum of three voters")
+@expect_known_issue("two logs that precede the fourth promotion are a quorum of three voters")
 def test_no_restart_during_a_change_of_the_replica_set_needs_an_operator():
     _, violations = check_scenario("abc: add d")
-    assert not [violation for violation in violations if violation.startswith(("stuck", "interrupted"))]
+    stalls = [violation for violation in violations if violation.startswith(("stuck", "interrupted"))]
+    check_expectation(not stalls, stalls)
 
 
 def test_model_finds_the_loss_if_an_eviction_needs_no_majority_of_the_disks(monkeypatch):
