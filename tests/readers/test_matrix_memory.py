@@ -9,9 +9,13 @@ import pytest
 from detnewton.cache.matrix_memory import MAX_MATRIX_SHARE, check_matrix_bytes, estimate_matrix_bytes
 from detnewton.cache.pipeline import ColumnKey, SplitPipeline
 from detnewton.errors import MemoryLimitError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.catalog import Catalog, Window
+from detnewton.formats.settings import DataSettings, RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.splits import ShardExpectation
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.model.encoding import Encoding, InputColumn
+from detnewton.training.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.training.scheduler.planning import Planner
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import build_columns, write_columns
 from testing.split_sources import COLUMNS, build_source, scan_sources, write_batches
@@ -119,3 +123,16 @@ def test_matrices_are_reserved_in_full_or_refused(memory_limit):
         check_matrix_bytes(columns := build_identifier_columns(2000), memory_limit)
         byte_count = estimate_matrix_bytes([columns], 2)
         check_expectation(byte_count <= MAX_MATRIX_SHARE * memory_limit, byte_count)
+
+
+@pytest.mark.parametrize("l1", [0.0, pytest.param(1e-4, marks=expect_known_issue("only local steps have an estimate"))])
+def test_rows_leave_memory_for_the_hessians(l1):
+    """One Hessian of 4,000 features takes 128 MB."""
+    spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(l1=l1))
+    window = Window(catalogs=[Catalog(snapshot="hour", shards=[ShardExpectation(age=0, shard="a")], digest="catalog")])
+    start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1)
+    has_local_steps = RetrainMachine(start, TimingSettings(), Planner(), 2, 0.0).assignment.has_local_steps
+    pipeline = SplitPipeline(4 * 10**9, 2, lambda: None)
+    capacity = pipeline.estimate_capacity()
+    pipeline.allocate_splits({}, build_identifier_columns(4000), ["hour"], has_local_steps=has_local_steps)
+    check_expectation(pipeline.estimate_capacity() < capacity, capacity)

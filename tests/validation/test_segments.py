@@ -6,6 +6,7 @@ import pytest
 from pyarrow.csv import write_csv
 from pyarrow.parquet import write_table
 
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.country_hours import build_hour, draw_rows
 from tests.validation.trainer import Hour, Trainer
 
@@ -100,3 +101,9 @@ def test_a_cluster_checks_a_column_that_is_no_feature(start_cluster, tmp_path, s
     client.override_gate(rejected.id)
     assert run_retrain(3).state == "published"
     assert "column 'country' is missing" in run_retrain(4).reason
+
+
+@expect_known_issue("of two snapshots, the one with the lower click rate is blamed")
+def test_a_sale_in_a_first_window_of_two_leaves_the_other_hour_fit():
+    result = Trainer(window=2).run_retrain([build_hour(0), build_hour(1, de=4)])
+    check_expectation((result.violations, result.skipped) == ([], {}), (result.violations, result.skipped))

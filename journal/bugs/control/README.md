@@ -109,7 +109,7 @@
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
 - [A schedule ignored nested date directories silently](schedule-ignores-date-directories-silently.md)
-- [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
+- [The schedule ignores snapshots whose names have taken a new form](schedule-ignores-renamed-snapshots.md)
 - [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
 - [A schedule refused patterns with a month's name](schedule-refuses-month-names.md)
 - [A schedule did not take keys such as `daynr` for units of time](schedule-refuses-time-key-with-suffix.md)

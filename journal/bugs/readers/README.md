@@ -29,6 +29,8 @@
 - [A Delta table with a Spark ML vector column could not be opened](delta-table-with-spark-vectors-is-refused.md)
 - [One Delta timestamp partition was several segments and categories](delta-timestamp-key-is-split-by-spelling.md)
 - [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
+- [Two CSV columns of letters compared F equal to N](distinct-letters-compare-equal.md)
+- [Minutes after a point were read as a fraction of a second](dotted-minutes-are-read-as-fraction.md)
 - [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
 - [A shard without rows was refused for its columns](empty-shard-is-refused.md)
 - [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
@@ -49,11 +51,14 @@
 - [`predict --keep` wrote a table's struct under its stored field names](kept-struct-has-stored-field-names.md)
 - [An id without a key was read as the hour](keyless-id-is-read-as-the-hour.md)
 - [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
+- [A condition on a letter was refused](letter-condition-is-refused.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
 - [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
+- [A condition on minute directories was refused](minute-directories-are-refused.md)
+- [Minutes after a hyphen were read as a UTC offset](minutes-are-read-as-offset.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
