@@ -21,10 +21,10 @@ def suspend_known_site(client, site):
         return client.suspend_site(site)
 
 
-def start_with_snapshot(start_cluster, tmp_path):
+def start_with_snapshot(start_cluster, tmp_path, *options):
     columns = build_columns(4000) | {"ad": np.arange(4000) % 20, "converted": np.arange(4000) % 7 == 0}
     write_columns(tmp_path / "data/hour-1/part.parquet", columns)
-    return start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    return start_cluster(tmp_path / "data", "--workers=1", *options, replica_count=1)
 
 
 @expect_known_issue("the page does not read `suspended_sites`")
@@ -62,3 +62,28 @@ def test_promotion_is_not_recommended_for_a_candidate_with_another_label(start_c
     expect(page.locator("#retrain .badge").first).to_have_text("candidate")
     text = page.locator("#retrain").inner_text()
     check_expectation("model promote" not in text or "label-change" in text, text)
+
+
+@expect_known_issue("a configured model that was deleted equals one that was never trained")
+def test_deleted_model_is_not_shown_as_never_published(start_cluster, tmp_path, page):
+    cluster = start_with_snapshot(start_cluster, tmp_path, "--set=models.other.priority=0")
+    publish_retrain(cluster.client, "hour-1", model="other")
+    cluster.client.delete_model("other")
+    open_dashboard(page, cluster)
+    page.locator("#models").get_by_role("link", name="other", exact=True).click()
+    page.reload()
+    expect(page.locator("#summary")).to_contain_text("Model in service")
+    text = page.locator("main").inner_text()
+    check_expectation("deleted" in text, text)
+
+
+@expect_known_issue("the advice for a stale model does not depend on its schedule")
+def test_advice_for_a_stale_model_names_its_pause(start_cluster, tmp_path):
+    options = "--set=schedule={enabled=true, interval_seconds=1}", "--set=timing.deadline_seconds=2"
+    client = start_with_snapshot(start_cluster, tmp_path, *options).client
+    client.pause_schedule()
+    publish_retrain(client, "hour-1")
+    wait_until(lambda: client.get_status().models[0].is_stale)
+    problems = client.get_status().problems
+    assert problems
+    check_expectation(any("pause" in str(problem) for problem in problems), problems)
