@@ -21,6 +21,7 @@
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
 - [A restore published a deleted model whose deletion entry was damaged](lost-deletion-entry-publishes-deleted-model.md)
+- [A restore served `latest` of a deleted model that had no publication](lost-deletion-entry-restores-unpublished-model.md)
 - [After a lost entry, a restore published a pruned model](lost-entry-publishes-pruned-model.md)
 - [The manual's estimate of `--minimum-version` reused a version number](minimum-version-estimate-omits-deletions.md)
 - [An override is refused after a restore, or once its record has expired](rebuilt-record-refuses-override.md)
@@ -47,5 +48,6 @@
 - [A second restore served another model under a version that readers had](second-restore-reuses-published-version.md)
 - [An emptied replica copied the disk of an abandoned restore](second-restore-shares-cluster-id.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
+- [One start after an upgrade let `backup` skip its check of crashed disks](start-marks-unrecovered-disk-as-current.md)
 - [Steps replayed only with the leader's BLAS](wide-lasso-step-fails-replay.md)
 - [One wrong clock deleted the recent records on all replicas](wrong-clock-expires-records-on-all-replicas.md)

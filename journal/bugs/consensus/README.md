@@ -2,6 +2,7 @@
 
 - [An admission removed an eviction's barrier, and a confirmed version was lost](admission-removes-eviction-barrier.md)
 - [Suspected faults of the archive, tried on processes](archive-leads.md)
+- [`model prune` and `retrain --cancel` failed on full disks, although the leader accepted them](client-sends-no-write-to-full-disks.md)
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
@@ -11,12 +12,14 @@
 - [A corrupt blob that nothing needed stayed for over 60 s](corrupt-orphan-outlasts-collection.md)
 - [A corrupt outcome file gave 404 for a published retrain](corrupt-outcome-file-answers-404.md)
 - [One corrupt `history/state` stopped all replicas](corrupt-state-adopts-uncommitted-root.md)
+- [A damaged old version made its intact published revert unreadable](damaged-source-blocks-published-revert.md)
 - [A disk that is lost while another replica rejoins stops the cluster](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
 - [An emptied replica can copy a history that precedes a restore](empty-replica-copies-other-history.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
+- [A fetch that failed just before the quorum ended disabled reads without a quorum](failed-fetch-ends-reads-without-quorum.md)
 - [One flipped bit during a failover elected two leaders](flipped-revision-elects-two-leaders.md)
 - [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
 - [A forced recovery ended the resubmission of a rejected hour](forced-recovery-ends-resubmission-after-rejection.md)
@@ -32,6 +35,7 @@
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
 - [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
+- [A missing outcome file gave 404 for a published retrain](missing-outcome-file-answers-404.md)
 - [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
@@ -49,15 +53,19 @@
 - [`replica apply` left a coefficient file on one replica](removal-leaves-one-coefficient-file.md)
 - [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
 - [Replacing every replica started an empty history](replacing-every-replica-starts-empty-history.md)
+- [A replica that awaited its removal could not restart](replica-awaiting-removal-cannot-restart.md)
 - [A change of the replicas from before a restore was accepted after it](replica-change-accepted-after-restore.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [`replica replace --address` keeps `etcd_listen_url`](replica-replace-keeps-etcd-listen-url.md)
+- [A replica's stop could wait for a background task indefinitely](replica-stop-waits-for-uncancelled-task.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [Two disks with room for 1.8 records never saved the round](retried-commit-alternates-between-disks.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
+- [Replicas whose first certificate came from a rotation could start an empty history](rotation-issues-certificate-without-predecessors.md)
 - [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
+- [On a replica link below 1 MiB/s, an id model's upload ended every term](slow-replica-link-ends-every-term.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)

@@ -14,6 +14,7 @@
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [A publication by a leader whose clock was ahead stopped a schedule of recurring names](clock-ahead-publication-stops-schedule.md)
 - [A brief jump of the leader's clock stopped a schedule without a root](clock-jump-stops-schedule-without-root.md)
+- [The id that an upgrade gave a published retrain answered 404 after its record had expired](converted-retrain-id-expires.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
 - [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
 - [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)

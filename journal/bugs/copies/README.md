@@ -2,8 +2,10 @@
 
 - [Absent files of a manifest left the denominator](absent-manifest-files-leave-denominator.md)
 - [One bad sector excluded a whole worker](bad-sector-in-unused-column-excludes-worker.md)
+- [A candidate blocked the next cycle of a recurring name](candidate-blocks-next-cycle.md)
 - [Rows counted twice after a compaction during a retrain](compaction-counts-rows-twice.md)
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
+- [A window skipped a dated snapshot that had a declared time](declared-time-drops-window-snapshot.md)
 - [Decoded bytes were not compared if the task had no block list](decoded-bytes-are-not-compared-without-blocks.md)
 - [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
 - [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
@@ -19,6 +21,7 @@
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
 - [A late shard removed other shards' lost files from the coverage](late-shard-erases-lost-files.md)
+- [A later request made a failover give up a lost file](later-request-gives-up-lost-file.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
 - [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
 - [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
@@ -28,12 +31,15 @@
 - [A disk that was refilled marker first defined a shorter shard](refilled-disk-defines-shorter-shard.md)
 - [Columns that failed verification stayed in shared tiles](rejected-columns-stay-in-shared-tiles.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
+- [A repeated request hid a correction that was submitted during it](repeated-request-hides-correction.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
+- [After a restore, a recurring name published the previous cycle's files](restore-forgets-previous-cycle.md)
 - [Without a root, the resubmission of a corrected snapshot trained nothing](resubmission-ignores-correction.md)
 - [A retrain published rows that had been replaced on a worker's disk](retrain-publishes-replaced-rows.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
 - [A checksum file counted as rsync's, and rsync's `.gz` file did not](rsync-names-are-misclassified.md)
 - [A change between a fingerprint's samples passed](sampled-fingerprint-misses-change.md)
+- [Only one model could train on a recurring name](second-model-is-refused-recurring-files.md)
 - [A shard's worker trained on a file that a job had removed](shard-worker-trains-on-removed-file.md)
 - [A shared load's failed verification missed a member](shared-load-failure-misses-a-member.md)
 - [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)

@@ -23,5 +23,7 @@
 - [A revert to a promoted candidate was labelled a promotion](revert-is-labelled-promotion.md)
 - [After a short retrain, `status` listed no failed worker](short-retrain-hides-failed-worker.md)
 - [A stale named model showed under "No problems"](stale-named-model-is-no-problem.md)
+- [`status` had no problem while the published id model could not be served](status-omits-lost-coefficient-file.md)
+- [`status` and the delay gauge omitted a stuck retrain that was not first in the queue](status-omits-second-delayed-retrain.md)
 - [An unready replica exported stale gauges](unconfirmed-gauges-are-exported.md)
 - [A worker's state lagged by 25 s in both directions](worker-state-ignores-heartbeats.md)

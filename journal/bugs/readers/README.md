@@ -34,6 +34,7 @@
 - [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
 - [A shard without rows was refused for its columns](empty-shard-is-refused.md)
 - [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
+- [Two columns with the code NA were not equal](equal-codes-are-unknown.md)
 - [An escaped line break in the last column was refused](escaped-line-break-in-last-column-is-refused.md)
 - [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
 - [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
@@ -80,11 +81,13 @@
 - [`45.300` was read as 45.3 beside an excluded column of decimal commas](thousands-point-beside-an-excluded-decimal-comma.md)
 - [`45.300` was read as a fraction beside a column of decimal commas (partly open)](thousands-points-beside-decimal-commas.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
+- [A part of a CSV cell's time was ignored](time-is-read-in-part.md)
 - [A window found no older hour for `ts=2027-03-01T06:00:00`](timestamp-key-window-finds-no-older-hour.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
 - [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit (open for remote files)](unmeasured-batches-exceed-memory-limit.md)
 - [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
+- [An unpadded clock time selected every row](unpadded-clock-literal-selects-all-rows.md)
 - [A partition that was submitted as `hour=4` lost its verdict and its sampling rate](unpadded-hour-loses-its-verdict-and-rate.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
