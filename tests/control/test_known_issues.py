@@ -44,3 +44,14 @@ def test_model_whose_schedule_was_disabled_through_the_api_has_a_maximum_age():
     assert world.send(commands.SetSchedule("other", ScheduleSettings(enabled=False)))
     max_age_seconds = compute_max_age_seconds(CONFIG, world.state, "other")
     check_expectation(max_age_seconds == expected, max_age_seconds)
+
+
+@expect_known_issue("a clock that is behind equals one that was ahead")
+def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped():
+    world = ScheduleWorld()
+    for hour in [*range(32), 33, 34]:
+        world.publish_due_time(hour)
+    assert world.get_served_snapshot() == "hour-10"
+    with suppress(ApiError):
+        world.publish_due_time(32)
+    check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())

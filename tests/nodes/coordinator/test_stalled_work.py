@@ -3,9 +3,11 @@
 import asyncio
 import os
 import shutil
-from contextlib import suppress
+import signal
+from contextlib import ExitStack, suppress
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from detnewton import Client
@@ -15,10 +17,12 @@ from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.inputs.root_probe import RootProbe
 from detnewton.nodes.coordinator.leadership import handover, schedule
 from detnewton.nodes.coordinator.leadership.handover import Reachability
+from testing.commands import COMMAND
 from testing.deployment import run_deployment, run_node
 from testing.known_issues import check_expectation, expect_known_issue
-from testing.retrains import publish_retrain
-from testing.shards import build_columns
+from testing.processes import run_process
+from testing.retrains import publish_retrain, run_retrain
+from testing.shards import build_columns, write_columns
 from testing.snapshot_files import write_hour, write_snapshot
 from testing.waiting import wait_until
 from tests.nodes.coordinator.idle_leader import publish_active_retrain, run_idle_leader, run_step_at
@@ -99,3 +103,38 @@ def test_client_reaches_a_replica_that_it_was_not_given(start_cluster, tmp_path)
 def read_version(client):
     with suppress(UnavailableError):
         return client.get_model().version
+
+
+@expect_known_issue("the files of a partial model are not compared without a root")
+def test_correction_of_a_partial_model_may_lower_its_coverage(tmp_path):
+    write_snapshot(tmp_path / "small", {"small.parquet": build_columns(300) | {"label": np.full(300, np.nan)}})
+    write_snapshot(tmp_path / "large", {"large.parquet": build_columns(5000)})
+    init_options = ["--shard=small", "--shard=large", "--max-shard-rows=5000"]
+    with run_deployment(tmp_path, init_options, []) as client, ExitStack() as stack:
+        for name in "small", "large":
+            options = "--config", tmp_path / "deployment.toml", "--name", name, "--data-directory", tmp_path / name
+            stack.enter_context(run_process([*COMMAND, "worker", *options], signal.SIGKILL))
+        wait_until(lambda: len(client.get_status().workers) == 2)
+        publish_retrain(client, "hour")
+        assert client.get_model().missing_shards == ["small"]
+        write_snapshot(tmp_path / "large", {"large.parquet": build_columns(4000)})
+        status = run_retrain(client, "hour", timeout_seconds=60)
+        check_expectation(client.get_model().row_count == 4000, status.reason)
+
+
+@pytest.mark.parametrize(
+    "memory_limit",
+    ["300MB", pytest.param("8MB", marks=expect_known_issue("beyond memory, the contributions are malformed"))],
+)
+def test_column_of_a_far_larger_scale_is_trained_on(start_cluster, tmp_path, memory_limit):
+    for hour, (mean, deviation) in enumerate([(0, 1e-40), (1e9, 1)], 1):
+        for index in range(2):
+            columns = build_columns(150_000, 4, seed=(hour, index))
+            columns["x0"] = mean + deviation * np.float64(columns["x0"])
+            write_columns(tmp_path / f"data/hour-{hour}/part-{index}.parquet", columns)
+    client = start_cluster(tmp_path / "data", "--workers=2", f"--memory-limit={memory_limit}", replica_count=1).client
+    settings = {"standardize": True, "l2": 1e-3, "gate": False, "warm_start": False}
+    publish_retrain(client, "hour-1", **settings)
+    for status in client.follow_retrain(client.submit_retrain("hour-2", **settings), timeout_seconds=60):
+        check_expectation("malformed" not in str(status).lower(), status.reason)
+    assert status.state == "published", status.reason
