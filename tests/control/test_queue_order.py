@@ -1,5 +1,6 @@
 """Which retrains are queued, superseded and retained, and in which order they run."""
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -36,6 +37,13 @@ def test_snapshots_are_ordered_only_by_their_logical_times(world, name, other_na
     assert world.build_request(other_name).snapshot.is_newer_than(world.build_request(name).snapshot) == is_older
 
 
+def omit_revisions(value):
+    """Return `value` as nested dictionaries, without the fields that record the order of writes."""
+    if isinstance(value, msgspec.Struct):
+        value = {name: item for name, item in msgspec.structs.asdict(value).items() if not name.endswith("revision")}
+    return {key: omit_revisions(item) for key, item in value.items()} if isinstance(value, dict) else value
+
+
 @pytest.mark.parametrize("state", [None, PUBLISHED, REJECTED])
 def test_repeated_submission_changes_nothing(world, state):
     retrain_id = world.submit("hour-1")
@@ -47,7 +55,7 @@ def test_repeated_submission_changes_nothing(world, state):
     for has_revision in (False, True):
         assert world.submit("hour-1", has_revision=has_revision) == retrain_id
         assert world.get_attempt(retrain_id) == before.retrains[retrain_id].attempt
-        assert world.state.retrains.keys() == before.retrains.keys() and world.version == bool(state)
+        assert omit_revisions(world.state) == omit_revisions(before) and world.version == bool(state)
 
 
 def test_failed_retrain_starts_a_new_attempt_without_its_rounds(world):

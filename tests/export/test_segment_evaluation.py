@@ -14,6 +14,7 @@ from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.grouped_metrics import GroupedMetrics, GroupedRows
 from testing.commands import run_command
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
 from testing.shards import build_columns, write_columns
@@ -70,7 +71,13 @@ def test_intervals_have_their_stated_coverage(scenario):
     assert coverages.mean() < 0.975
 
 
-@pytest.mark.parametrize(("flag_share", "non_click_weight"), [(0.002, 1), (0.01, 1), (0.05, 1), (0.01, 4), (0.05, 4)])
+@pytest.mark.parametrize(
+    ("flag_share", "non_click_weight"),
+    [
+        *((0.002, 1), (0.01, 1), (0.05, 1), (0.01, 4), (0.05, 4)),
+        pytest.param(0.0005, 1, marks=expect_known_issue("without a differing row, the interval has width 0")),
+    ],
+)
 def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     """The model has the true margins, and the baseline lacks a flag. Non-clicks may be sampled and weighted."""
     generator, group_count = np.random.default_rng(0), 300
@@ -84,8 +91,10 @@ def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     metrics = GroupedMetrics([rows].copy, group_count, 2)
     errors = metrics.values[0, 0] - metrics.values[1, 0] - expected
     half_widths = metrics.compute_half_widths()[0]
-    assert np.mean(np.abs(errors) <= half_widths) > 0.925
-    assert np.median(half_widths) < 5 * errors.std()
+    coverage = np.mean(np.abs(errors) <= half_widths)
+    check_expectation(coverage > 0.925, coverage)
+    # With 100 differing rows, the errors are about normal, and an exact interval has 1.96 standard deviations.
+    assert np.median(half_widths) < (2.3 if flag_share >= 0.05 else 4) * errors.std()
 
 
 def test_small_segments_have_undefined_metrics_and_no_intervals(tmp_path):

@@ -7,6 +7,7 @@ from deltalake import DeltaTable, write_deltalake
 
 from detnewton.cluster.training import open_trainer
 from detnewton.formats.settings import TrainingSettings
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import L2, create_rows
 
 
@@ -16,24 +17,45 @@ def train_with_holdout(path, worker_count):
         return trainer.run_retrain()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are held out by their file and index")
-@pytest.mark.parametrize("has_text_key", [False, True])
-def test_reordering_compaction_and_vacuum_keep_the_rows(tmp_path, has_text_key):
+@pytest.fixture(params=[False, True], ids=["numeric", "text key"])
+def table_path(request, tmp_path):
     for seed in range(3):
         rows = create_rows(1, seed).to_pydict()
-        if has_text_key:
+        if request.param:
             rows |= {"x": np.sign(rows["x"]), "y": np.sign(rows["y"]), "id": [f"{seed}-{row}" for row in range(3000)]}
         if seed == 2:
             rows["added"] = np.arange(3000.0)
         write_deltalake(tmp_path / "table", pa.table(rows), partition_by=["hour"], mode="append", schema_mode="merge")
-    before = train_with_holdout(tmp_path / "table", 2)
-    DeltaTable(tmp_path / "table").optimize.z_order(["y"])
-    assert len(DeltaTable(tmp_path / "table").vacuum(0, dry_run=False, enforce_retention_duration=False)) == 3
-    after = train_with_holdout(tmp_path / "table", 1)
+    return tmp_path / "table"
+
+
+def compact_table(path):
+    DeltaTable(path).optimize.z_order(["y"])
+    assert len(DeltaTable(path).vacuum(0, dry_run=False, enforce_retention_duration=False)) == 3
+
+
+def assert_same_rows(actual, expected):
+    assert actual.held_out.row_count == expected.held_out.row_count
+    assert actual.held_out.click_rate == pytest.approx(expected.held_out.click_rate)
+    np.testing.assert_allclose(actual.model.coefficients, expected.model.coefficients, atol=2e-4)
+
+
+def test_held_out_rows_have_their_fraction_and_do_not_depend_on_the_worker_count(table_path):
+    before = train_with_holdout(table_path, 2)
     assert 800 < before.held_out.row_count < 1000
-    assert after.held_out.row_count == before.held_out.row_count
-    assert after.held_out.click_rate == pytest.approx(before.held_out.click_rate)
-    np.testing.assert_allclose(after.model.coefficients, before.model.coefficients, atol=2e-4)
+    assert_same_rows(train_with_holdout(table_path, 1), before)
+    compact_table(table_path)
+    assert 800 < train_with_holdout(table_path, 1).held_out.row_count < 1000
+
+
+@expect_known_issue("rows are held out by their file and index")
+def test_reordering_compaction_and_vacuum_keep_the_rows(table_path):
+    before = train_with_holdout(table_path, 2)
+    compact_table(table_path)
+    after = train_with_holdout(table_path, 1)
+    counts = [(result.held_out.row_count, result.held_out.click_rate) for result in (before, after)]
+    check_expectation(counts[1] == pytest.approx(counts[0]), counts)
+    assert_same_rows(after, before)
 
 
 def test_repeated_rows_are_sampled_independently(tmp_path):
