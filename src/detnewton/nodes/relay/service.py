@@ -130,11 +130,12 @@ class Relay:
                 self._schedule_flush()
 
     async def repeat_notices(self) -> None:
-        """Repeat the unanswered probes, and `UploadPending`. Runs until it is cancelled."""
+        """Repeat the unanswered probes, `UploadPending` and `UpstreamBusy`. Runs until it is cancelled."""
         while True:
             await asyncio.sleep(_REPEAT_INTERVAL_SECONDS)
             self.hub.repeat_probes()
             if (link := self.uplink.active_link) and link.has_active_transfer:
+                self.hub.announce_upstream_transfer(time.monotonic() < link.slow_time + 2 * _REPEAT_INTERVAL_SECONDS)
                 workers = {name for name, state in self._workers.items() if state.early_submissions}
                 workers.update(name for item in self._aggregators.values() for name, _ in item.unanswered_parts)
                 for worker in workers:

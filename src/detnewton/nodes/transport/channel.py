@@ -26,6 +26,7 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.arrivals import observe_arrivals
 from detnewton.nodes.transport.negotiation import MIN_PROTOCOL_VERSION, TRANSFER_CONTROL_VERSION
 from detnewton.nodes.transport.receive_budget import ReceiveBudget
+from detnewton.nodes.transport.throughput import ThroughputWindow
 from detnewton.numerics.tile_memory import create_mapping
 from detnewton.training.retrain.messages import RejectionReason
 
@@ -38,6 +39,8 @@ _CHUNK_BYTES = 16_000
 _LONG_MESSAGE_BYTES = 4 << 20
 """The chunks of a longer message have `_SINGLE_FRAME_BYTES`, which saves CPU time."""
 _MAX_CONTROL_FRAME_BYTES = 131
+_MAX_WAITING_RECEIPT_BYTES = 16
+"""A receipt that advances by no more is that of a message that waits for the peer's `ReceiveBudget`."""
 _CANCELLATION_TEXT = "cancelled"
 _BYTES_PER_YIELD = 8 * _CHUNK_BYTES
 """A broadcast to peers that read fast would otherwise block the event loop until it ends."""
@@ -106,6 +109,9 @@ class MessageChannel(Generic[MessageT]):
         """Called at each check that finds a missed heartbeat, and at the first bytes after that or a stall."""
         self.on_transfer: Callable[[], None] = lambda: None
         """Called at each receipt interval in which an unfinished transfer has advanced."""
+        self.on_slow_transfer: Callable[[], None] = lambda: None
+        """Called for each `ThroughputWindow` of a transfer that has a low rate."""
+        self._throughput = ThroughputWindow(self.contact_time)
         self.get_suspicion_factor: Callable[[], float] = lambda: 1.0
         self._confirmed_byte_count = 0
         self._unconfirmed_interval_count = 0
@@ -246,7 +252,7 @@ class MessageChannel(Generic[MessageT]):
             self.on_liveness()
         if self._incoming_size:
             self._incoming_byte_count = min(self._incoming_byte_count + byte_count, self._incoming_size - 1)
-            self._record_transfer_progress()
+            self._record_transfer_progress(byte_count)
         if self._incoming_size or byte_count > _MAX_CONTROL_FRAME_BYTES:  # A receipt is not answered by a receipt.
             self._is_receipt_due = True
             self._start_receipt_timer()
@@ -254,19 +260,24 @@ class MessageChannel(Generic[MessageT]):
     def _handle_receipt(self, byte_count: int) -> None:
         has_advanced = byte_count > self._confirmed_byte_count or self.protocol_version < TRANSFER_CONTROL_VERSION
         if has_advanced and self._confirmed_byte_count < self._chunked_end_byte_count:
-            self._record_transfer_progress()
+            if byte_count - self._confirmed_byte_count <= _MAX_WAITING_RECEIPT_BYTES:
+                self._throughput.restart_measurement(time.monotonic())
+            self._record_transfer_progress(byte_count - self._confirmed_byte_count)
         self._confirmed_byte_count = byte_count
 
     def _start_transfer(self) -> None:
         if not self._is_transferring:
             self._transfer_start_time = self._transfer_progress_time = time.monotonic()
+            self._throughput.restart_measurement(self._transfer_start_time)
         self._record_bulk_transfer()
 
-    def _record_transfer_progress(self) -> None:
+    def _record_transfer_progress(self, byte_count: int) -> None:
         now = self._transfer_progress_time = time.monotonic()
         self._longest_transfer_seconds = max(self._longest_transfer_seconds, now - self._transfer_start_time)
         self._has_transfer_advanced = True
         self._record_bulk_transfer()
+        if self._throughput.add_sample(byte_count, now):
+            self.on_slow_transfer()
 
     async def _receive_frame(self) -> WSMessage | None:
         while True:

@@ -128,6 +128,12 @@ class UploadPending(msgspec.Struct, frozen=True, tag=True):
     """From a relay, repeatedly: it has a part of the worker, which waits for a transfer that advances."""
 
 
+class UpstreamBusy(msgspec.Struct, frozen=True, tag=True):
+    """From a relay, repeatedly during a transfer to or from the leader. Workers choose between their relays by it."""
+
+    is_slow: bool
+
+
 class PathProbe(msgspec.Struct, frozen=True, tag=True):
     """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
 
@@ -198,6 +204,7 @@ DownstreamMessage = (
     | EpochStarted
     | UpstreamStalled
     | UploadPending
+    | UpstreamBusy
     | ReplicaUrls
     | PathMessage
 )

@@ -32,6 +32,7 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UploadPending,
+    UpstreamBusy,
     UpstreamMessage,
     UpstreamStalled,
     VectorBlob,
@@ -300,6 +301,14 @@ class Hub:
         for connection in self._registry.get_connections(worker):
             if connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION:
                 connection.channel.send(encode_value(UploadPending()), UploadPending)
+
+    def announce_upstream_transfer(self, is_slow: bool) -> None:
+        """Notify the workers that use this relay as a standby and, if `is_slow`, its subscribers too."""
+        data = encode_value(UpstreamBusy(is_slow))
+        for connection in self._registry.connections:
+            is_supported = connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION
+            if is_supported and (is_slow or not connection.is_subscribed):
+                connection.channel.send(data, (UpstreamBusy, is_slow))
 
     def repeat_probes(self) -> None:
         """On a relay: a probe or its echo is lost at any change of the upstream path."""

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 PROTOCOL_VERSION = 10
 MIN_PROTOCOL_VERSION = 9
 TRANSFER_CONTROL_VERSION = 10
-"""It has receipts for a part of a message, the cancellation of a message, and `UploadPending`."""
+"""It has receipts for a part of a message, the cancellation of a message, `UploadPending` and `UpstreamBusy`."""
 MAX_VERSION_PARAMETER = "max_version"
 VERSION_HEADER = "Detnewton-Protocol-Version"
 CONNECT_PATH = f"/v{MIN_PROTOCOL_VERSION}/connect"

@@ -33,6 +33,7 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UploadPending,
+    UpstreamBusy,
     UpstreamStalled,
     VectorBlob,
     VectorsMissing,
@@ -60,7 +61,9 @@ STALE_EPOCH_TIMEOUT_SECONDS = 10.0
 down within this time, whereas a cluster that was rebuilt with lower epochs must be followed eventually."""
 _PROBE_INTERVAL_SECONDS = 1.0
 _UPLOAD_PENDING_SECONDS = 2.0
-"""For which one `UploadPending` is valid."""
+"""For which one `UploadPending` or `UpstreamBusy` is valid."""
+_SLOW_LINK_SECONDS = 300.0
+"""For which a link counts as slow after a slow transfer. Relays that share a slow link are tried once in this time."""
 
 
 class _UploadKey(NamedTuple):
@@ -100,6 +103,13 @@ class Link:
     replica_generation: int = 0
     slots: dict[str, SlotState] = field(default_factory=dict)
     upload_pending_time: float = -math.inf
+    upstream_busy_time: float = -math.inf
+    slow_time: float = -math.inf
+    """When a transfer last had a low rate, on this connection or upstream of its relay."""
+
+    @property
+    def is_slow(self) -> bool:
+        return time.monotonic() < self.slow_time + _SLOW_LINK_SECONDS
 
     @property
     def has_active_transfer(self) -> bool:
@@ -148,6 +158,18 @@ def _get_rank(link: Link) -> int:
 
 def _is_preferred(link: Link, other: Link) -> bool:
     return link.group == other.group and link.rank < other.rank
+
+
+def _is_other_relay(link: Link, other: Link) -> bool:
+    """Return whether they lead to a worker's two relays. Its direct links do not count, since they bypass the sums."""
+    return link.group == other.group and link.url != other.url and {link.rank, other.rank} == {0, 1}
+
+
+def _must_stay_active(active: Link, recovered: Link) -> bool:
+    """A change of path would start an active transfer again, which only pays if it leaves a slow relay."""
+    if _is_other_relay(active, recovered) and _is_preferred(recovered, active) and active.is_slow != recovered.is_slow:
+        return recovered.is_slow and not active.is_suspected
+    return active.has_active_transfer
 
 
 def _cancel_uploads(links: list[Link], retrain_id: str, kept_tag: RoundTag | None = None) -> None:
@@ -235,6 +257,7 @@ class Uplink:
     def add_link(self, link: Link) -> None:
         self.links.append(link)
         link.channel.on_stall = lambda: self.suspect_links([link])
+        link.channel.on_slow_transfer = lambda: self._handle_slow_transfer(link)
         link.channel.get_suspicion_factor = lambda: self._suspicion_factor
         self._listener.handle_link_opened(link)
         # A working path is left only for one that has answered a probe.
@@ -267,6 +290,10 @@ class Uplink:
                     self.suspect_links([link])
                 case UploadPending():
                     link.upload_pending_time = time.monotonic()
+                case UpstreamBusy():
+                    link.upstream_busy_time = time.monotonic()
+                    if message.is_slow:
+                        self._handle_slow_transfer(link)
                 case WorkerReplaced():
                     self._on_replacement(link, message)
                 case ReferenceBlob():
@@ -317,13 +344,25 @@ class Uplink:
         elif isinstance(message, PathStalled):
             if link.epoch is not None and link.epoch >= self._minimum_epoch:
                 self.suspect_links([other for other in self.links if _is_preferred(other, link)])
-        elif active and active is not link and active.has_active_transfer:
-            pass  # A change of path would start the transfer again. The probe is repeated.
+        elif active and active is not link and _must_stay_active(active, link):
+            pass  # The probe is repeated.
         # A relay that follows no leader echoes probes itself, so its assignment is compared too.
         elif link.is_suspected and not (
             active and _is_preferred(link, active) and link.get_assignments() != active.get_assignments()
         ):
             self._restore_link(link)
+
+    def _handle_slow_transfer(self, link: Link) -> None:
+        """Change to the standby relay, unless it is slow or in a transfer too, as on a link that both share."""
+        now = link.slow_time = time.monotonic()
+        if link is self.active_link and any(
+            _is_other_relay(link, other)
+            and _is_preferred(link, other)
+            and self._reaches_leader(other)
+            and not (other.is_suspected or other.is_slow or now < other.upstream_busy_time + _UPLOAD_PENDING_SECONDS)
+            for other in self.links
+        ):
+            self.suspect_links([link])
 
     def suspect_links(self, links: list[Link]) -> None:
         for link in links:
