@@ -1,6 +1,7 @@
 """An unexpected exception in one of a replica's background tasks is logged, and does not end the task."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -96,3 +97,35 @@ async def test_leader_that_cannot_renew_its_lease_steps_down(tmp_path, monkeypat
         async with election.acquire_leadership() as leadership:
             await leadership.wait_until_lost()
     assert has_logged_traceback(caplog)
+
+
+async def test_replica_stops_although_an_exception_replaces_the_cancellation_of_a_task(start_replicas, monkeypatch):
+    async def repair_all_files(_self):
+        if is_started.is_set():
+            return
+        is_started.set()
+        try:
+            await asyncio.Event().wait()
+        except asyncio.CancelledError:
+            raise OSError("injected") from None
+
+    is_started = asyncio.Event()
+    monkeypatch.setattr("detnewton.concurrency.tasks.CANCELLATION_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(Repairer, "repair_all_files", repair_all_files)
+    (replica,) = await start_replicas(1, maintenance_interval_seconds=0.05)
+    await is_started.wait()
+    monkeypatch.setattr("detnewton.storage.log.appender.Appender.finish_indexing", lambda _: asyncio.sleep(0.01))
+    await asyncio.wait_for(replica.stop(), 20)
+
+
+async def test_cancelled_repair_fetches_nothing_more(start_replicas, monkeypatch):
+    async def raise_cancellation(_self):
+        raise asyncio.CancelledError
+
+    (replica,) = await start_replicas(1)
+    await replica.stop()
+    monkeypatch.setattr(Repairer, "_fetch_missing_documents", raise_cancellation)
+    monkeypatch.setattr(Repairer, "_fetch_missing_blobs", AsyncMock(side_effect=OSError("injected")))
+    await replica.serve_routes()
+    with pytest.raises(asyncio.CancelledError):
+        await Repairer(replica.history._archive).repair_all_files()
