@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from detnewton.nodes.transport import hub
-from detnewton.nodes.transport.receive_budget import ReceiveBudget
+from detnewton.nodes.transport.receive_budget import ReceiveBudget, compute_size_class
 from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import Inventory
 from testing.waiting import wait_until_async
@@ -76,7 +76,7 @@ async def test_wait_for_the_receive_budget_is_no_slow_transfer(network, monkeypa
     budgets = [budget := ReceiveBudget(1)]
     monkeypatch.setattr(hub, "ReceiveBudget", lambda limit: budgets.pop() if budgets else ReceiveBudget(limit))
     replica, [worker] = await start_site(network)
-    with budget.reserve_bytes(1, asyncio.Event()):
+    with budget.reserve_bytes(1, asyncio.Event(), ("site", compute_size_class(build_hessian(DIMENSION).nbytes))):
         worker.submit(build_hessian(DIMENSION))
         await asyncio.sleep(5)
         assert not replica.get_messages(Submission)

@@ -25,7 +25,7 @@ from detnewton.concurrency.tasks import wait_for_event
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.arrivals import observe_arrivals
 from detnewton.nodes.transport.negotiation import MIN_PROTOCOL_VERSION, TRANSFER_CONTROL_VERSION
-from detnewton.nodes.transport.receive_budget import ReceiveBudget
+from detnewton.nodes.transport.receive_budget import ReceiveBudget, compute_size_class
 from detnewton.nodes.transport.throughput import ThroughputWindow
 from detnewton.numerics.tile_memory import create_mapping
 from detnewton.training.retrain.messages import RejectionReason
@@ -113,6 +113,7 @@ class MessageChannel(Generic[MessageT]):
         """Called for each `ThroughputWindow` of a transfer that has a low rate."""
         self._throughput = ThroughputWindow(self.contact_time)
         self.get_suspicion_factor: Callable[[], float] = lambda: 1.0
+        self.get_peer_site: Callable[[], str] = lambda: ""
         self._confirmed_byte_count = 0
         self._unconfirmed_interval_count = 0
         self._is_receipt_due = self._is_heartbeat_due = self._is_writing = False
@@ -224,7 +225,8 @@ class MessageChannel(Generic[MessageT]):
         try:
             with ExitStack() as stack:
                 if self._budget is not None:
-                    stack.enter_context(self._budget.reserve_bytes(size, self._is_admitted))
+                    group = self.get_peer_site(), compute_size_class(size)
+                    stack.enter_context(self._budget.reserve_bytes(size, self._is_admitted, group))
                     await self._wait_for_admission()
                 return await self._receive_chunks(size)
         finally:

@@ -507,6 +507,7 @@ class Hub:
         connection.channel.on_stall = lambda: self._handle_stall(connection)
         connection.channel.on_liveness = lambda: self._report_liveness(connection.client)
         connection.channel.on_transfer = lambda: self._handle_transfer(connection)
+        connection.channel.get_peer_site = lambda: self._registry.get_site(connection)
         connection.channel.get_suspicion_factor = lambda: self._suspicion_factor
         try:
             self._registry.add_connection(connection)

@@ -137,6 +137,13 @@ class Registry:
     def get_connections(self, worker: str) -> list[Connection]:
         return list(self._processes[worker].routes) if worker in self._processes else []
 
+    def get_site(self, connection: Connection) -> str:
+        """Return the site of the first worker that is connected through `connection`, or "" if there is none."""
+        processes = (self._processes.get(worker) for worker in sorted(connection.authorized_workers))
+        return next(
+            (item.routes[connection].identity.site for item in processes if item and connection in item.routes), ""
+        )
+
     def get_join_message(self, worker: str) -> WorkerJoined:
         process = self._processes[worker]
         age_seconds = None if process.start_time is None else time.monotonic() - process.start_time
