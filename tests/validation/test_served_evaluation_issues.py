@@ -1,19 +1,20 @@
 """Open bugs of the evaluation of the model in service."""
 
 import numpy as np
+import pytest
 
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import retrain_hour
 from testing.shards import build_columns, write_columns
 
 
-@expect_known_issue("a slice without weight has no sums")
-def test_row_count_includes_a_file_whose_weights_are_all_zero(start_cluster, tmp_path):
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_row_count_includes_a_file_whose_weights_are_all_zero(start_cluster, tmp_path, worker_count):
     for hour in 1, 2:
         for weight in 0, 1:
             columns = build_columns(5000, seed=(hour, weight)) | {"w": np.full(5000, float(weight))}
             write_columns(tmp_path / f"data/hour-{hour}/shard-{weight}/part.parquet", columns)
-    cluster = start_cluster(tmp_path / "data", "--workers=1", "--weight=w", replica_count=1)
+    cluster = start_cluster(tmp_path / "data", f"--workers={worker_count}", "--weight=w", replica_count=1)
     assert retrain_hour(cluster, 1).state == "published"
     row_count = retrain_hour(cluster, 2).served_evaluation.row_count
     check_expectation(row_count == 10_000, row_count)

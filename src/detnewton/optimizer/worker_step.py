@@ -29,7 +29,7 @@ from detnewton.optimizer.accuracy.quantization import RowReservoir, search_shift
 from detnewton.optimizer.accuracy.scoring_error import measure_changes
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.statistics.served_sums import ServedSumsCache
+from detnewton.optimizer.statistics.served_sums import ServedSumsCache, count_slice_rows
 from detnewton.optimizer.statistics.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.statistics.validation import SliceScores, compute_scores, correct_margins, score_slice
 from detnewton.optimizer.summaries.gate_noise import ClassSums
@@ -300,7 +300,7 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         snapshots.add_segments(item.age, item.index, rows, scored_part, models)
         if current and item.age == 0 and task.snapshot_query:
             served = served_cache.sum_slice(rows, scored_part, models[-1], current[0], task.score_center)
-            snapshots.add_served_sums(item.index, block, served)
+            snapshots.add_served_sums(item.index, block, served, count_slice_rows(rows, scored_part))
     scoring_sums: np.ndarray | float = 0.0
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins

@@ -137,9 +137,11 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         mode_parts = defaultdict(list, {age: [modes] for age, modes in self.modes.items()})
         score_parts: dict[int, dict[str, list[ScoreSums]]] = defaultdict(lambda: defaultdict(list))
         served_parts: list[ServedSums] = []
+        zero_weight_row_count = 0
         for response in sorted(responses, key=get_part_key):
             if sums := response.contribution.snapshot_sums:
                 served_parts += [sums.served] if sums.served else []
+                zero_weight_row_count += sums.zero_weight_row_count
                 for age, column_sums in sums.columns.items():
                     column_parts[age].append(column_sums)
                 for age, modes in sums.modes.items():
@@ -151,7 +153,8 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
             added = RoundScores(round_number, {site: combine_scores(parts) for site, parts in sites.items()})
             # The samples' weight sums vary slightly with the allocation.
             scores[age] = [*(item for item in scores.get(age, ()) if item.weight_sum > 1.02 * added.weight_sum), added]
-        served = filter(None, [combine_served_sums(served_parts) if served_parts else None, self.served_sums])
+        round_sums = combine_served_sums(served_parts, zero_weight_row_count) if served_parts else None
+        served = filter(None, [round_sums, self.served_sums])
         return replace(
             self,
             served_sums=max(served, key=lambda sums: (sums.row_count, not sums.is_estimate), default=None),

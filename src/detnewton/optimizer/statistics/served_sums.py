@@ -37,11 +37,11 @@ class ServedSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         )
 
 
-def combine_served_sums(parts: list[ServedSums]) -> ServedSums:
+def combine_served_sums(parts: list[ServedSums], zero_weight_row_count: int = 0) -> ServedSums:
     weights = np.array([part.weight_sum for part in parts])
     shares = weights / weights.sum()
     return ServedSums(
-        sum(part.row_count for part in parts),
+        sum(part.row_count for part in parts) + zero_weight_row_count,
         float(weights.sum()),
         float(shares @ [part.log_loss for part in parts]),
         float(shares @ [part.predicted_rate for part in parts]),
@@ -64,6 +64,11 @@ class ServedSumsCache:
         if entry is None or entry[0]() is not sums.margins:
             entry = self._entries[key] = weakref.ref(sums.margins), _sum_slice(rows, part, sums, margins, center)
         return entry[1]
+
+
+def count_slice_rows(rows: SplitRows, part: RowSlice) -> int:
+    """Return the number of selected rows that `part` stands for, whatever their weights."""
+    return part.selected_row_count if part.block.sampling_rates is None else rows.selected_row_count
 
 
 def _sum_slice(
@@ -92,7 +97,7 @@ def _sum_slice(
     histograms = np.concatenate([np.bincount(indices, row, SERVED_BINS.count) for row in (*class_weights, predicted)])
     weight_sum = part.weight_sum + float(block.held_out_weights.sum())
     log_loss, predicted_rate = (totals / weight_sum).tolist()
-    row_count = rows.selected_row_count if is_sample else part.selected_row_count
+    row_count = count_slice_rows(rows, part)
     return ServedSums(
         row_count, weight_sum, log_loss, predicted_rate, (histograms / weight_sum).astype(np.float32), is_sample
     )

@@ -109,6 +109,8 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """For `SnapshotQuery.score_ages`. Each split returns them once, with its moments."""
     served: ServedSums | None = None
     """Of the newest snapshot."""
+    zero_weight_row_count: int = 0
+    """Of the newest snapshot's slices that `served` omits, because none of their rows has a positive weight."""
 
     def count_bytes(self) -> int:
         arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
@@ -134,6 +136,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and all(item.is_well_formed(feature_count) for item in self.modes.values())
             and all(item.segments.is_well_formed(feature_count) for item in scores if item.segments)
             and (self.served is None or self.served.is_well_formed())
+            and self.zero_weight_row_count >= 0
             and self.columns.keys() <= set(query.column_ages)
             and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
             and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
@@ -219,6 +222,7 @@ class SnapshotAccumulator:
         self._mode_parts: list[tuple[int, int, ColumnModes]] = []
         self._segment_parts: list[tuple[int, tuple[int, int], SegmentSums]] = []
         self._served_parts: list[tuple[tuple[int, int], ServedSums]] = []
+        self._zero_weight_row_counts: list[int] = []
 
     def add_columns(self, age: int, split_index: int, rows: SplitRows, sample: ColumnSample | None = None) -> None:
         """`sample` is set if `rows` is a summary."""
@@ -238,9 +242,11 @@ class SnapshotAccumulator:
             sums = sum_segments(part, rows.moments, part is rows.slices[0], models)
             self._segment_parts.append((age, (split_index, part.block.first_row), sums))
 
-    def add_served_sums(self, split_index: int, block: RowBlock, sums: ServedSums | None) -> None:
+    def add_served_sums(self, split_index: int, block: RowBlock, sums: ServedSums | None, row_count: int) -> None:
         if sums:
             self._served_parts.append(((split_index, block.first_row), sums))
+        else:
+            self._zero_weight_row_counts.append(row_count)
 
     def add_margins(
         self,
@@ -281,7 +287,8 @@ class SnapshotAccumulator:
         losses = combine_losses(loss_parts) if loss_parts else None
         served_parts = [sums for _, sums in sorted(self._served_parts, key=itemgetter(0))]
         served = combine_served_sums(served_parts) if served_parts else None
-        return SnapshotSums(scores, columns, losses, modes, served) if scores or columns or losses or modes else None
+        sums = SnapshotSums(scores, columns, losses, modes, served, sum(self._zero_weight_row_counts))
+        return sums if scores or columns or losses or modes or sums.zero_weight_row_count else None
 
 
 def _group_by_age(parts: Sequence[tuple[int, object, _Part]]) -> dict[int, list[_Part]]:
