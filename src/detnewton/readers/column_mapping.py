@@ -19,10 +19,18 @@ class MappedColumn(msgspec.Struct, frozen=True, array_like=True):
     stored_names: tuple[str, ...]
     """They identify the column in a file without field ids."""
     children: tuple["MappedColumn", ...]
+    is_promoted_float: bool = False
+    """The column is a double, but earlier files store it as float32."""
 
 
 def encode_column_mapping(columns: Iterable[MappedColumn]) -> bytes:
-    return zlib.compress(encode_value(list(columns)))
+    """The result is part of a snapshot's digest, so the default of `is_promoted_float` is omitted."""
+
+    def list_fields(column: MappedColumn) -> list[object]:
+        fields: list[object] = [column.name, column.field_id, column.stored_names, [*map(list_fields, column.children)]]
+        return [*fields, True] if column.is_promoted_float else fields
+
+    return zlib.compress(encode_value(list(map(list_fields, columns))))
 
 
 def map_schema(schema: pa.Schema, mapping: bytes) -> FlatSchema:
@@ -53,14 +61,15 @@ def get_mapped_column(
     return pa.chunked_array([pa.StructArray.from_arrays(arrays, fields=fields, mask=is_null)])
 
 
-def list_column_names(mapping: bytes) -> set[str]:
-    """Return the table's columns, with a struct as its fields."""
+def decode_leaf_columns(mapping: bytes) -> dict[str, MappedColumn]:
+    """Return the table's columns by name, with a struct as its fields."""
 
-    def iterate_names(columns: Iterable[MappedColumn]) -> Iterator[str]:
+    def iterate_leaves(columns: Iterable[MappedColumn], prefix: str) -> Iterator[tuple[str, MappedColumn]]:
         for column in columns:
-            yield from [f"{column.name}.{name}" for name in iterate_names(column.children)] or [column.name]
+            name = prefix + column.name
+            yield from iterate_leaves(column.children, f"{name}.") if column.children else [(name, column)]
 
-    return set(iterate_names(decode_value(zlib.decompress(mapping), list[MappedColumn])))
+    return dict(iterate_leaves(decode_value(zlib.decompress(mapping), list[MappedColumn]), ""))
 
 
 def _is_struct(field: pa.Field) -> bool:

@@ -106,6 +106,8 @@ class _FilterColumn:
     def __init__(self, name: str, column: pa.ChunkedArray, span: RowSpan) -> None:
         self._name, self._column, self._span = name, column, span
         self._type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+        if pa.types.is_floating(self._type) and fold_name(name) in span.promoted_float_names:
+            self._type = pa.float64()
         self._is_time = pa.types.is_date(self._type) or pa.types.is_timestamp(self._type)
         predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
         self._is_number = any(predicate(self._type) for predicate in predicates)

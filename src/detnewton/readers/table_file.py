@@ -72,6 +72,8 @@ class RowSpan:
     """The folded names of the partition columns whose text a row filter compares as a time."""
     untyped_names: frozenset[str] = frozenset()
     """The folded names of the columns that the directories of a path state. Like CSV cells, they have no type."""
+    promoted_float_names: frozenset[str] = frozenset()
+    """The folded names of a table's double columns that the file may store as float32."""
 
     @property
     def is_selected(self) -> np.ndarray | None:

@@ -24,7 +24,7 @@ from detnewton.model.vectors import find_length, is_vector
 from detnewton.objective.column_patterns import match_names
 from detnewton.readers.arrow.batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.readers.arrow.vectors import find_vector_length
-from detnewton.readers.column_mapping import get_mapped_column, list_column_names, map_schema
+from detnewton.readers.column_mapping import decode_leaf_columns, get_mapped_column, map_schema
 from detnewton.readers.concatenation import check_single_file, check_single_parquet_file
 from detnewton.readers.csv.header import EmptyRows
 from detnewton.readers.csv.table import open_csv, read_text_format, restore_text_table
@@ -75,7 +75,7 @@ def open_table(
     folded name. Columns are requested by any name that `resolve_name` accepts. `empty_rows` applies to CSV files.
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
-    table = open_stored_table(file, dialect, empty_rows, max_span_bytes)
+    table = _mark_promoted_floats(open_stored_table(file, dialect, empty_rows, max_span_bytes), file.metadata, dialect)
     table = add_partition_columns(table, _add_null_columns(file.metadata, dialect))
 
     def find_default_length(field: pa.Field) -> int | None:
@@ -94,12 +94,26 @@ def open_table(
     return replace(adapted, sparse_lengths={name: lengths[name] for name in sparse_names})
 
 
+def _mark_promoted_floats(table: TableFile, metadata: FileMetadata | None, dialect: CsvDialect) -> TableFile:
+    if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
+        return table
+    columns = decode_leaf_columns(metadata.column_mapping)
+    if not (promoted := frozenset(fold_name(name) for name, column in columns.items() if column.is_promoted_float)):
+        return table
+
+    def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
+        for span in stored.read_spans(names):
+            yield replace(span, promoted_float_names=promoted)
+
+    return table.wrap_spans(read_spans, table.schema)
+
+
 def _add_null_columns(metadata: FileMetadata | None, dialect: CsvDialect) -> FileMetadata | None:
     """A table's column of `where` is a constant null in the files that were written before it was added."""
     if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
         return metadata
     filter_names, values = set(map(fold_name, list_filter_columns(dialect.row_filter))), metadata.partition_values
-    names = sorted(list_column_names(metadata.column_mapping) - dict(values).keys())
+    names = sorted(decode_leaf_columns(metadata.column_mapping).keys() - dict(values).keys())
     nulls = ((name, None) for name in names if fold_name(name) in filter_names)
     return msgspec.structs.replace(metadata, partition_values=(*values, *nulls))
 

@@ -1,5 +1,7 @@
 """Partition values of every type, Iceberg's transforms, and schemas that have changed."""
 
+import json
+import zlib
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -16,8 +18,10 @@ from pyiceberg.types import DoubleType, StringType
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
+from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from testing.commands import run_command
 from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
@@ -137,14 +141,34 @@ def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path
     assert count_rows(table.metadata_location) == 12000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's own type gives the precision of a comparison")
 def test_where_compares_a_promoted_float_as_a_double(tmp_path):
     table = write_iceberg_table(
         tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]), "identity"
     )
+    assert count_rows(table.metadata_location, "f = 0.1") == 300
     table.update_schema().update_column("f", DoubleType()).commit()
     table.append(create_keyed_rows([1]).append_column("f", [np.ones(300)]))
     assert count_rows(table.metadata_location, "f > 0.1") == 600
+    assert count_rows(table.metadata_location, "F NOT IN (0.1, 1)") == 300
+
+
+def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]))
+    assert count_rows(tmp_path, "f = 0.1") == 300
+    actions = map(json.loads, (tmp_path / f"_delta_log/{0:020}.json").read_text().splitlines())
+    (action,) = (action for action in actions if "metaData" in action)
+    schema = json.loads(action["metaData"]["schemaString"])
+    changes = [{"fromType": "float", "toType": "double"}]
+    schema["fields"][-1] |= {"type": "double", "metadata": {"delta.typeChanges": changes}}
+    action["metaData"]["schemaString"] = json.dumps(schema)
+    (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
+    assert count_rows(tmp_path, "f > 0.1") == 300
+
+
+def test_mapping_of_a_column_without_a_promotion_has_four_fields():
+    """The mapping is part of a snapshot's digest."""
+    mapping = encode_column_mapping([MappedColumn("f", 1, ("g",), ())])
+    assert mapping == zlib.compress(encode_value([["f", 1, ["g"], []]]))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal key beyond int64 is text")

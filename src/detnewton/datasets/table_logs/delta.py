@@ -166,7 +166,11 @@ def _map_columns(data_type: Any, mode: str) -> Iterator[MappedColumn]:
     for field in data_type.get("fields", ()) if isinstance(data_type, dict) else ():
         field_id = field["metadata"]["delta.columnMapping.id"] if mode == "id" else None
         stored_name = field["name"] if mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
-        yield MappedColumn(field["name"], field_id, (stored_name,), tuple(_map_columns(field["type"], mode)))
+        type_changes = (field.get("metadata") or {}).get("delta.typeChanges") or ()
+        earlier_types = [change.get("fromType") for change in type_changes]
+        is_promoted_float = field["type"] == "double" and "float" in earlier_types
+        children = tuple(_map_columns(field["type"], mode))
+        yield MappedColumn(field["name"], field_id, (stored_name,), children, is_promoted_float)
 
 
 def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:

@@ -12,12 +12,13 @@ from pyiceberg.conversions import from_bytes
 from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestFile
 from pyiceberg.partitioning import PartitionField
+from pyiceberg.schema import index_by_id
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
 from pyiceberg.transforms import BucketTransform, VoidTransform, YearTransform
-from pyiceberg.types import BinaryType, DecimalType, FixedType, UUIDType
+from pyiceberg.types import BinaryType, DecimalType, DoubleType, FixedType, FloatType, UUIDType
 
 from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
 from detnewton.datasets.table_logs.iceberg_io import StoreFileIO
@@ -99,7 +100,9 @@ class IcebergLog(TableLog):
             for spec_id, spec in table.specs().items()
         }
         self.partition_keys = [field.name for field in table.spec().fields]
-        self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or ()))
+        columns = (column for schema in table.schemas().values() for column in index_by_id(schema).values())
+        float_ids = {column.field_id for column in columns if isinstance(column.field_type, FloatType)}
+        self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or (), float_ids))
         fields = [field for spec in self._spec_fields.values() for field in spec.values()]
         self.numeric_keys = tuple({field.name for field in fields if self._is_numeric(field)})
         self._commit_times = {snapshot.snapshot_id: snapshot.timestamp_ms / 1000 for snapshot in table.snapshots()}
@@ -253,10 +256,13 @@ def _pad_numbers(value: Any) -> Any:
     return re.sub("(?<![0-9])([0-9])(?![0-9])", r"0\1", value) if isinstance(value, str) else value
 
 
-def _map_columns(parent: Any, name_mapping: Any) -> Iterator[MappedColumn]:
+def _map_columns(parent: Any, name_mapping: Any, float_ids: set[int]) -> Iterator[MappedColumn]:
+    """`float_ids` are the fields that are floats in any of the table's schemas."""
     mapped_fields = {item.field_id: (tuple(item.names), item.fields) for item in name_mapping}
     for field in getattr(parent, "fields", ()):
         if field.initial_default is not None:
             raise InputError(f"column {field.name!r} has an initial-default, which is unsupported")
         names, child_mapping = mapped_fields.get(field.field_id, ((), ()))
-        yield MappedColumn(field.name, field.field_id, names, tuple(_map_columns(field.field_type, child_mapping)))
+        children = tuple(_map_columns(field.field_type, child_mapping, float_ids))
+        is_promoted_float = field.field_id in float_ids and isinstance(field.field_type, DoubleType)
+        yield MappedColumn(field.name, field.field_id, names, children, is_promoted_float)
