@@ -18,14 +18,15 @@ class _Recall:
 
 
 class InvariantChecker:
-    def __init__(self, machine):
-        self._members = machine.members
+    def __init__(self, machine, has_changing_disks):
+        """Only with `has_changing_disks` may a closed round be discarded, or a primary cease to be a reader."""
+        self._members, self._has_changing_disks = machine.members, has_changing_disks
         self._round = None
         self._covered = None, 0
         self._allocations = {}
         self._speculative_workers = defaultdict(set)
         self._primaries = {}
-        self._handovers = _HandoverChecker(machine.members)
+        self._handovers = _HandoverChecker(machine.members, has_changing_disks)
 
     def record_connection(self, name):
         self._handovers.record_connection(name)
@@ -42,7 +43,8 @@ class InvariantChecker:
         tag, covered_count = supervisor.collector.request.tag, supervisor.collector.is_covered.sum()
         assert tag != self._covered[0] or covered_count >= self._covered[1], "a request's coverage has shrunk"
         self._covered = tag, covered_count
-        if instruction == ListingsChecked(is_current=False):  # The closed round's files have changed.
+        if instruction == ListingsChecked(is_current=False):
+            assert self._has_changing_disks, "a closed round was discarded although its files are unchanged"
             self._round = None
         elif isinstance(instruction, Broadcast):
             previous, self._round = (
@@ -90,8 +92,8 @@ class InvariantChecker:
 class _HandoverChecker:
     """The section "Handovers" of docs/design.md, and the bound on recalls."""
 
-    def __init__(self, members):
-        self._members = members
+    def __init__(self, members, has_changing_disks):
+        self._members, self._has_changing_disks = members, has_changing_disks
         self._layout_id = self._digest = None
         self._connection_counts = Counter()
         self._tasks = {}
@@ -151,8 +153,8 @@ class _HandoverChecker:
         worker = workers[name := removed[index]]
         if not supervisor.is_included[index] or supervisor.scheduler.readers.count_failures(worker, index):
             return
-        if not supervisor.scheduler.readers.is_reader(worker, index):  # Its copy was rejected or deleted.
-            return
+        if self._has_changing_disks and not supervisor.scheduler.readers.is_reader(worker, index):
+            return  # Its copy was rejected or deleted.
         assert successor not in (None, name), f"split {index} was taken from {name} without a successor"
         if (recall := self._recalls[name].get(index)) and recall.is_released:
             assert index in previous_tasks.get(successor, {}), f"{successor} got split {index} without a preload"

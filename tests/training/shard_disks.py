@@ -80,6 +80,8 @@ class Writer(Faults):
 class DiskCluster(Simulation):
     """It passes the machine's results to the control state, as `RetrainRunner` does, and checks each publication."""
 
+    has_changing_disks = True
+
     def __init__(self, writer, **settings):
         super().__init__(should_verify=False)
         self._settings = settings | {"gate": False}

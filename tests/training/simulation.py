@@ -194,6 +194,8 @@ class Result:
 class Simulation:
     """A cluster that outlives retrains: its saved blobs, its published model and its workers' caches."""
 
+    has_changing_disks = False
+
     def __init__(
         self, *, timing=None, should_verify=True, row_group_byte_count=0, size_factor=1, has_slow_new_pages=True
     ):
@@ -236,7 +238,7 @@ class Simulation:
         `files` maps paths to `Rows`, and a path's first component is its shard. `older` holds the same for each older
         snapshot of a window. Without `workers`, each shard has one of its own. `sizes` maps the newest snapshot's
         shards to their declared `SplitSize`. Without `is_listed`, the leader knows only the shards' names.
-        `trusts_copies` is `snapshots.trust_unverified_copies`, which by default is set for a pool.
+        `trusts_copies` is `snapshots.trust_unverified_copies`, which by default is set for a pool without `is_listed`.
         """
         self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
         self._window, self._request_count = [files, *older], self._request_count + 1
@@ -244,8 +246,8 @@ class Simulation:
         shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
         shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
         self._specs = workers or [WorkerSpec(name, shard_sites[shard], shard) for name, shard in shard_workers]
-        has_pool = any(spec.shard is None for spec in self._specs)
-        self._trusts_copies = has_pool if trusts_copies is None else trusts_copies
+        has_unlisted_pool = not is_listed and any(spec.shard is None for spec in self._specs)
+        self._trusts_copies = has_unlisted_pool if trusts_copies is None else trusts_copies
         self._processes = {spec: self._processes[spec] for spec in self._specs if spec in self._processes}
         self._site_files, self._loaded_splits = defaultdict(dict), {}
         self._catalogs = [
@@ -372,7 +374,7 @@ class Simulation:
             reference_blob=source and self.blobs.get(source.reference_digest),
         )
         self._machine = RetrainMachine(start, self.timing, self._planner, len(self._specs), self.now)
-        self._checker = InvariantChecker(self._machine)
+        self._checker = InvariantChecker(self._machine, self.has_changing_disks)
         self._connections, self._allocations, self._request, self._poll_time = {}, {}, None, self.now
 
     def _load_registrations(self):
