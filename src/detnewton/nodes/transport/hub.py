@@ -32,6 +32,7 @@ from detnewton.nodes.transport.frames import (
     Subscribe,
     Unsubscribe,
     UploadPending,
+    UpstreamBusy,
     UpstreamMessage,
     UpstreamStalled,
     VectorBlob,
@@ -301,6 +302,14 @@ class Hub:
             if connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION:
                 connection.channel.send(encode_value(UploadPending()), UploadPending)
 
+    def announce_upstream_transfer(self, is_slow: bool) -> None:
+        """Notify the workers that use this relay as a standby and, if `is_slow`, its subscribers too."""
+        data = encode_value(UpstreamBusy(is_slow))
+        for connection in self._registry.connections:
+            is_supported = connection.channel.protocol_version >= negotiation.TRANSFER_CONTROL_VERSION
+            if is_supported and (is_slow or not connection.is_subscribed):
+                connection.channel.send(data, (UpstreamBusy, is_slow))
+
     def repeat_probes(self) -> None:
         """On a relay: a probe or its echo is lost at any change of the upstream path."""
         self._unsynchronized_workers = set(filter(self.is_subscribed, self._unsynchronized_workers))
@@ -498,6 +507,7 @@ class Hub:
         connection.channel.on_stall = lambda: self._handle_stall(connection)
         connection.channel.on_liveness = lambda: self._report_liveness(connection.client)
         connection.channel.on_transfer = lambda: self._handle_transfer(connection)
+        connection.channel.get_peer_site = lambda: self._registry.get_site(connection)
         connection.channel.get_suspicion_factor = lambda: self._suspicion_factor
         try:
             self._registry.add_connection(connection)
