@@ -7,7 +7,7 @@ from detnewton.storage.backup import history_copy
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.errors import HistoryUnavailableError
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.storage.replicas import FENCE, flip_byte, read_documents
+from tests.storage.replicas import FENCE, flip_byte, publish_versions, read_documents
 
 
 @expect_known_issue("release 0.5.0 gave both restores one final cluster_id")
@@ -53,3 +53,20 @@ async def test_single_replica_starts_with_a_corrupt_document(start_replicas):
     except HistoryUnavailableError as error:
         documents = {"error": str(error)}
     check_expectation(documents.get("queue") == b"retrain", documents)
+
+
+@expect_known_issue("the catch-up copies every entry")
+async def test_work_before_an_emptied_replica_is_ready_does_not_grow_with_the_history(start_replicas):
+    leader, other, emptied = await start_replicas()
+    copied_counts = {}
+    for version_count in (5, 50):
+        await publish_versions(leader, version_count - leader.history.get_statistics().version)
+        for replica in (other, emptied):
+            await replica.wait_until_complete(version_count)
+        await emptied.stop()
+        shutil.rmtree(emptied.data_directory)
+        await emptied.serve_routes()
+        await emptied.history.catch_up()
+        copied_counts[version_count] = len(list(emptied.index.versions_path.iterdir()))
+        await emptied.open_log()
+    check_expectation(copied_counts[50] <= 2 * copied_counts[5], copied_counts)

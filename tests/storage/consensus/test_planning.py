@@ -90,7 +90,7 @@ def test_no_restart_loses_a_write_that_a_removed_member_acknowledged(scenario):
 
 
 def test_model_finds_the_loss_if_writes_are_confirmed_during_the_removal_of_a_replica():
-    assert "unsafe" in list_violation_kinds("abcd: drop d", defers_writes=False)
+    assert list_violation_kinds("abcd: drop d", defers_writes=False) == {"unsafe"}
 
 
 def test_only_the_members_that_a_quorum_needs_start_from_older_logs():
