@@ -76,6 +76,7 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> Ta
     ):
         return table
     temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
+    decimal_names = frozenset(fold_name(key) for key in metadata.decimal_keys if key in constants)
     untyped_names = frozenset(map(fold_name, constants if is_untyped else ()))
     fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
@@ -91,6 +92,12 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> Ta
     def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
         for span in stored.read_spans([name for name in names if name not in constants]):
             read = partial(read_columns, span)
-            yield replace(span, read_columns=read, temporal_names=temporal_names, untyped_names=untyped_names)
+            yield replace(
+                span,
+                read_columns=read,
+                temporal_names=temporal_names,
+                decimal_names=decimal_names,
+                untyped_names=untyped_names,
+            )
 
     return table.wrap_spans(read_spans, schema)

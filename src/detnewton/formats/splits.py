@@ -28,6 +28,8 @@ class FileMetadata(msgspec.Struct, frozen=True, array_like=True, order=True, gc=
     """From `encode_deleted_rows`. Empty if there is none."""
     temporal_keys: tuple[str, ...] = ()
     """The partition keys that are columns of dates or times."""
+    decimal_keys: tuple[str, ...] = ()
+    """The partition keys whose value is the text of a decimal that no int64 or float equals."""
 
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):

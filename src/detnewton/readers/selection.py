@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from fractions import Fraction
 from functools import cached_property, partial
 from typing import Any
@@ -198,6 +199,8 @@ class _FilterColumn:
         cell_values = list(self._decode_texts(values) if self._type in TEXT_TYPES else values)
         if fold_name(self._name) in self._span.temporal_names:
             return [value and convert_to_datetime(value) for value in cell_values], indices
+        if fold_name(self._name) in self._span.decimal_names:
+            return [value and Decimal(value) for value in cell_values], indices
         return cell_values, indices
 
     def _decode_texts(self, values: Iterable[bytes | None]) -> Iterator[str | None]:

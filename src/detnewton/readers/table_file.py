@@ -70,6 +70,8 @@ class RowSpan:
     """Set by `select_span`. An invalid cell of an unselected row is replaced instead of refused."""
     temporal_names: frozenset[str] = frozenset()
     """The folded names of the partition columns whose text a row filter compares as a time."""
+    decimal_names: frozenset[str] = frozenset()
+    """The folded names of the partition columns whose text a row filter compares as a number."""
     untyped_names: frozenset[str] = frozenset()
     """The folded names of the columns that the directories of a path state. Like CSV cells, they have no type."""
     promoted_float_names: frozenset[str] = frozenset()

@@ -171,10 +171,12 @@ def test_mapping_of_a_column_without_a_promotion_has_four_fields():
     assert mapping == zlib.compress(encode_value([["f", 1, ["g"], []]]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal key beyond int64 is text")
 def test_where_compares_a_long_decimal_key_with_a_quoted_number(tmp_path):
     write_deltalake(tmp_path, create_keyed_rows([Decimal(3), Decimal(10**20 + 1)]), partition_by=["key"])
-    assert count_rows(tmp_path, "key > '2'") == 600
+    for condition in "key > '2'", "key > 2", "key >= '3.0'", f"key IN ('3', '0{10**20 + 1}')":
+        assert count_rows(tmp_path, condition) == 600
+    for condition in f"key = '{10**20 + 1}.0'", f"key > '{10**20}'", f"key = {10**20 + 1}", "key < '4'":
+        assert count_rows(tmp_path, condition) == 300
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="a fractional decimal key is a float")

@@ -86,6 +86,10 @@ class TableLog(ABC):
     """The partition keys whose values are the texts of dates or times."""
     numeric_keys: tuple[str, ...]
 
+    def _build_metadata(self, values: Partition, column_mapping: bytes, deleted_rows: bytes) -> FileMetadata:
+        decimal_keys = tuple(key for key, value in values.items() if key in self.numeric_keys and type(value) is str)
+        return FileMetadata(tuple(values.items()), column_mapping, deleted_rows, self.temporal_keys, decimal_keys)
+
     @abstractmethod
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]: ...
 

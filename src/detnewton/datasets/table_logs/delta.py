@@ -24,7 +24,7 @@ from detnewton.datasets.table_logs.base import (
 )
 from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, load_state
 from detnewton.errors import InputError
-from detnewton.formats.splits import FileMetadata, PartitionValue
+from detnewton.formats.splits import PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.errors import DataUnavailableError
@@ -77,9 +77,9 @@ class DeltaLog(TableLog):
     def list_files(self, selection: PartitionSelection) -> list[LoggedFile]:
         files = []
         for file in self._select_files(selection).to_pylist():
-            values = tuple((key, self._parse_value(key, file[f"partition.{key}"])) for key in self.partition_keys)
+            values = {key: self._parse_value(key, file[f"partition.{key}"]) for key in self.partition_keys}
             rows = self._read_deletion_vector(file["deletion_vector"]) if file["deletion_vector"] else np.empty(0)
-            metadata = FileMetadata(values, self._mapping, encode_deleted_rows(rows), self.temporal_keys)
+            metadata = self._build_metadata(values, self._mapping, encode_deleted_rows(rows))
             row_count = file["row_count"] and file["row_count"] - len(rows)
             files.append(LoggedFile(file["path"], file["size"], row_count, metadata, file["write_time_ms"] / 1000))
         return files

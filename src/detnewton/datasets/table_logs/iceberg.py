@@ -23,7 +23,7 @@ from pyiceberg.types import BinaryType, DecimalType, DoubleType, FixedType, Floa
 from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
 from detnewton.datasets.table_logs.iceberg_io import StoreFileIO
 from detnewton.errors import InputError
-from detnewton.formats.splits import FileMetadata, PartitionValue
+from detnewton.formats.splits import PartitionValue
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.stores.data_file import FileStore
@@ -128,7 +128,7 @@ class IcebergLog(TableLog):
             deletes = index.for_data_file(entry.sequence_number or 0, file, file.partition)
             parts = [np.asarray(positions[item.file_path].get(file.file_path, ()), np.int64) for item in deletes]
             rows = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
-            metadata = FileMetadata(tuple(values.items()), self._mapping, encode_deleted_rows(rows), self.temporal_keys)
+            metadata = self._build_metadata(values, self._mapping, encode_deleted_rows(rows))
             # A snapshot that has expired is older than the retained ones.
             write_time = self._commit_times.get(entry.snapshot_id or 0) or min(self._commit_times.values())
             row_count = file.record_count - len(rows)

@@ -5,6 +5,7 @@ from operator import attrgetter
 from urllib.parse import unquote
 
 import xxhash
+from msgspec.structs import astuple
 
 from detnewton.datasets.partitions import PartitionFilter
 from detnewton.datasets.snapshots import check_remote_ancestors, find_files
@@ -79,7 +80,9 @@ def build_table_entries(files: list[LoggedFile], site_key: str | None = None) ->
     entries = {}
     for path, size, row_count, metadata, _ in sorted(files, key=attrgetter("path")):
         value = dict(metadata.partition_values).get(site_key or "")
-        site, version = "" if value is None else str(value), xxhash.xxh3_64_hexdigest(encode_value(metadata))
+        # Versions are stored, so an empty `decimal_keys` must not contribute.
+        fields = astuple(metadata) if metadata.decimal_keys else astuple(metadata)[:-1]
+        site, version = "" if value is None else str(value), xxhash.xxh3_64_hexdigest(encode_value(fields))
         entries[FileEntry(0, path, path, size, True, version, site, metadata=metadata)] = row_count
     return entries
 
