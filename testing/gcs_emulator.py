@@ -1,4 +1,4 @@
-"""gcp-storage-emulator with the prefix listing of the XML API, which it lacks. Arguments: HOST BUCKET PORT."""
+"""gcp-storage-emulator with the listing of the XML API, which it lacks. Arguments: HOST BUCKET PORT."""
 
 import sys
 from functools import partial
@@ -17,8 +17,14 @@ class ListingHandler(RequestHandler):
         if "list-type" not in query:
             super().do_GET()
             return
-        _, prefixes = self.storage.get_file_list(url.path[1:], query.get("prefix"), query["delimiter"])
+        objects, prefixes = self.storage.get_file_list(url.path[1:], query.get("prefix"), query.get("delimiter"))
         items = "".join(f"<CommonPrefixes><Prefix>{escape(prefix)}</Prefix></CommonPrefixes>" for prefix in prefixes)
+        items += "".join(
+            f"<Contents><Key>{escape(item['name'])}</Key><Size>{item['size']}</Size>"
+            "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            for item in objects
+            if item["name"] > query.get("start-after", "")
+        )
         self.send_response(200)
         self.end_headers()
         self.wfile.write(f"<ListBucketResult>{items}</ListBucketResult>".encode())

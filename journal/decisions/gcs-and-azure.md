@@ -16,5 +16,5 @@ A recursive listing has the subdirectories, but the check for table logs lists e
 obstore, which S3 already needs, lists the prefixes in one more request. It cannot parse the credential file of an identity federation (`external_account`), which Arrow can,
 so only that case lists recursively.
 
-obstore uses the XML API, to which the emulator answers 501. `testing/gcs_emulator.py` adds that one request, so its format there is our own reading.
+obstore uses the XML API, to which the emulator answers 501. `testing/gcs_emulator.py` adds that listing, so its format there is our own reading.
 Neither real service was tried, nor any authenticated GCS request.

@@ -4,9 +4,10 @@ import gzip
 import json
 import threading
 import time
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 import pyarrow as pa
 import pytest
@@ -94,27 +95,84 @@ def test_gcs_object_that_the_server_would_decompress_is_refused(tmp_path, name):
     assert "has Content-Encoding: gzip" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Arrow takes an error document for the last page")
-def test_gcs_listing_page_with_an_error_document_is_an_outage():
+@contextmanager
+def serve_gcs_listings(names, inject_fault):
+    """Yield the URI of `hour`. Pages have two entries. `inject_fault(api, start)` returns an error page's status."""
+
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            url, status, content = urlsplit(self.path), 200, {"error": {"code": 503}}
-            if not url.path.endswith("/o"):
-                status, content = 404, {"error": {"code": 404}}
-            elif "pageToken=2" not in url.query:
-                content = {"items": [{"bucket": "clicks", "name": "hour/a.csv", "size": "99"}], "nextPageToken": "2"}
-            self.send_response(status)
+            query = dict(parse_qsl((url := urlsplit(self.path)).query))
+            api, prefix = "xml" if "list-type" in query else "json", query.get("prefix", "")
+            start = int(query.get("pageToken") or query.get("continuation-token") or 0)
+            keys = [name for name in names if name.startswith(prefix) and name > query.get("start-after", "")]
+            if query.get("delimiter"):
+                keys = [prefix + "".join(key[len(prefix) :].partition("/")[:2]) for key in keys]
+            keys = sorted(set(keys))
+            page, token = keys[start : start + 2], str(start + 2) if start + 2 < len(keys) else ""
+            objects, prefixes = [key for key in page if key in names], [key for key in page if key not in names]
+            status = inject_fault(api, start) if api == "xml" or url.path.endswith("/o") else 404
+            if status:
+                content = "<Error></Error>" if api == "xml" else json.dumps({"error": {"code": 503}})
+            elif api == "json":
+                items = [{"bucket": "clicks", "name": name, "size": "99"} for name in objects]
+                content = json.dumps({"items": items, "prefixes": prefixes, "nextPageToken": token})
+            else:
+                fields = "<Size>99</Size><LastModified>2027-01-01T00:00:00Z</LastModified>"
+                items = [f"<Contents><Key>{name}</Key>{fields}</Contents>" for name in objects]
+                items += [f"<CommonPrefixes><Prefix>{name}</Prefix></CommonPrefixes>" for name in prefixes]
+                items += [f"<NextContinuationToken>{token}</NextContinuationToken>"] if token else []
+                content = f"<ListBucketResult>{''.join(items)}</ListBucketResult>"
+            self.send_response(status or 200)
             self.end_headers()
-            self.wfile.write(json.dumps(content).encode())
+            self.wfile.write(content.encode())
 
     with ThreadingHTTPServer((HOST, 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         query = f"endpoint_override={HOST}:{server.server_port}&scheme=http&retry_limit_seconds=1"
         try:
-            with pytest.raises(DataUnavailableError):
-                find_files(f"gs://anonymous@clicks/hour?{query}")
+            yield f"gs://anonymous@clicks/hour?{query}"
         finally:
             server.shutdown()
+
+
+@pytest.mark.parametrize("status", [200, 404])
+def test_gcs_listing_page_with_an_error_document_is_an_outage(status):
+    names = [f"hour/{name}.csv" for name in ("a", "b/1", "b/é #%20", "ü")]
+    with serve_gcs_listings(names, lambda api, start: None) as uri:
+        assert [file.path for file in find_files(uri)] == [f"clicks/{name}" for name in names]
+    with (
+        serve_gcs_listings(names, lambda api, start: start and status) as uri,
+        pytest.raises(DataUnavailableError, match="is incomplete"),
+    ):
+        find_files(uri)
+
+
+@pytest.mark.parametrize("faulty_api", ["json", "xml"])
+@pytest.mark.parametrize("fault_count", [1, 2])
+def test_gcs_directory_is_listed_again_after_an_error_document(faulty_api, fault_count):
+    statuses = [200] * fault_count
+
+    def inject_fault(api, start):
+        return statuses.pop() if statuses and (api, start) == (faulty_api, 2) else None
+
+    names = ["hour/0.csv", "hour/1/a.csv", "hour/10/a.csv", "hour/2.csv", "hour/3.csv"]
+    with serve_gcs_listings(names, inject_fault) as uri:
+        store, path = locations.resolve_uri(uri)
+        if fault_count == 1:
+            assert sorted(store.list_directory(path)) == ["0.csv", "1", "10", "2.csv", "3.csv"]
+        else:
+            with pytest.raises(ConnectionError, match="is incomplete"):
+                store.list_directory(path)
+    assert not statuses
+
+
+def test_gcs_directory_that_keeps_growing_is_listed():
+    names = ["hour/000.csv"]
+    with serve_gcs_listings(
+        names, lambda api, start: None if start else names.append(f"hour/{len(names):03}.csv")
+    ) as uri:
+        store, path = locations.resolve_uri(uri)
+        assert {"000.csv", "001.csv"} <= store.list_tree(path)(path).keys() & store.list_directory(path).keys()
 
 
 def test_azure_refusal_is_a_permission_error_and_an_outage_hides_the_token():

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache
+from itertools import chain, filterfalse
 from urllib.parse import SplitResult, urlsplit
 
 from pyarrow import NativeFile, fs
@@ -122,9 +123,35 @@ class _GcsStore(_ArrowStore):
             self._lister = PrefixLister(uri)
 
     def list_directory(self, path: str) -> Directory:
-        if self._lister is None:
-            return self._list_entries(path, is_recursive=True)[path]
-        return super().list_directory(path) | dict.fromkeys(self._lister.list_subdirectories(path))
+        return self._list_entries(path, is_recursive=self._lister is None)[path]
+
+    def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
+        """Arrow and obstore take an error document with status 200 for the last page, so a second request checks it."""
+        if (lister := self._lister) is None:
+            return super()._list_entries(path, is_recursive=is_recursive)
+
+        def is_listed(relative_path: str) -> bool:
+            parent, _, name = f"{path}/{relative_path}".rpartition("/")
+            return name in tree.get(parent, ()) if is_recursive else relative_path.partition("/")[0] in tree[path]
+
+        omitted_path = None
+        for _ in range(2):
+            tree = super()._list_entries(path, is_recursive=is_recursive)
+            if is_recursive:
+                paths = (file.path for directory in tree.values() for file in directory.values() if file)
+                object_names, offset = list[str](), max(paths, default="")[len(path) + 1 :]
+            else:
+                subdirectories, object_names = lister.list_children(path)
+                tree[path] |= dict.fromkeys(subdirectories)
+                # "0" is the character after "/", so the offset follows every object of a subdirectory.
+                offset = max([*object_names, *(f"{name}0" for name in subdirectories)], default="")
+            # A directory that is being written may have a newer object at every check.
+            if omitted_path and is_listed(omitted_path):
+                return tree
+            other_paths = chain(object_names, lister.iterate_objects(path, offset))
+            if not (omitted_path := next(filterfalse(is_listed, other_paths), None)):
+                return tree
+        raise ConnectionError(f"the listing of {path} is incomplete: it omits {omitted_path}")
 
     def _check_encoding(self, source: NativeFile) -> None:
         metadata = source.metadata()
