@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from datetime import UTC, datetime
+from itertools import combinations
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -32,10 +33,26 @@ def check_derived_window(root, names, expected_names):
         check_expectation(window_names == expected_names, window_names)
 
 
-@expect_known_issue("a name with an offset does not match the derived pattern")
-def test_window_has_the_repeated_hour_of_daylight_saving_time(tmp_path):
-    names = ["2027-11-07T02:00", "2027-11-07T01:00-0800", "2027-11-07T01:00", "2027-11-07T00:00"]
-    check_derived_window(tmp_path, names, names[:3])
+@pytest.mark.parametrize(("head", "tail"), [("2027-11-07T", ""), ("dt=2027-11-07/hour=", "/clicks")])
+def test_window_has_the_repeated_hour_of_daylight_saving_time(tmp_path, head, tail):
+    """A derived pattern is refused in exactly the windows that mix names with and without an offset."""
+    names = [head + hour + tail for hour in ("03", "02", "01-0800", "01", "00")]
+    write_rows(tmp_path, *(f"{name}/{file}" for name in names for file in ("a.csv", "_SUCCESS")))
+
+    def list_names(window_names, pattern):
+        settings = TrainingSettings(window=len(window_names))
+        spec = RetrainSpec(snapshot=window_names[0], manifest=[], settings=settings, snapshot_pattern=pattern)
+        return [item.catalog.snapshot for item in list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots]
+
+    zoned_pattern = head.replace("2027-11-07", "%F") + "%H%{America/Los_Angeles}z" + tail
+    for start, stop in combinations(range(len(names) + 1), 2):
+        window_names = names[start:stop]
+        assert list_names(window_names, zoned_pattern) == window_names
+        if names[2] in window_names and len(window_names) > 1:
+            with pytest.raises(InputError, match="has a UTC offset"):
+                list_names(window_names, derive_pattern(names[start]))
+        else:
+            assert list_names(window_names, derive_pattern(names[start])) == window_names
 
 
 @expect_known_issue("ids below 24 have the names of hours")

@@ -23,6 +23,7 @@ _YEAR = "(?:19[7-9][0-9]|20[0-9]{2})"
 _DATE_START = re.compile(f"(?<![0-9]){_YEAR}")
 _NEXT_FIELD = re.compile(r"(?P<separator>%3A|%20|[-_./: T]?|[-_./ ]?(?P<label>[A-Za-z_]+[-=]?))(?P<digits>[0-9]{1,2})")
 _OFFSET = re.compile(r"(?P<fraction>\.0{3,})?(?P<offset>Z(?![A-Za-z])|[-+][01][0-9](:|%3A)?(00|30|45)(?![0-9]))?")
+_NUMERIC_OFFSET = re.compile(r"(?<=[0-9])[-+][01][0-9](:|%3A)?(00|30|45)(?![0-9])")
 _NUMBER = re.compile("[0-9]+")
 _LABEL = re.compile(r"[A-Za-z_]*(?=[-=]?\Z)")
 _WORD = re.compile("[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
@@ -71,6 +72,28 @@ def _build_pattern(name: str, date_fields: list[_NameField]) -> str | None:
         position = field.end
     pattern += escape_literal(name[position:])
     return None if parse_logical_time(pattern, name) is None else pattern
+
+
+def estimate_time_across_offset(pattern: str, name: str, reference: str) -> int | None:
+    """Return the logical time of `name` if the derived `pattern` fails to match it only by a present or absent offset.
+
+    `reference` matches `pattern`, and both names are taken for local times of one zone. Of two equal local times, the
+    one without an offset is the earlier.
+    """
+    if "%H" not in pattern or (reference_time := parse_logical_time(pattern, reference)) is None:
+        return None
+    local_pattern = pattern.replace("%z", "")
+
+    def parse_without_offset(text: str) -> int | None:
+        texts = (text[: match.start()] + text[match.end() :] for match in _NUMERIC_OFFSET.finditer(text))
+        return next((time for item in texts if (time := parse_logical_time(local_pattern, item)) is not None), None)
+
+    if local_pattern == pattern:
+        return parse_without_offset(name)
+    local_time, local_reference_time = parse_logical_time(local_pattern, name), parse_without_offset(reference)
+    if local_time is None or local_reference_time is None:
+        return None
+    return reference_time + local_time - local_reference_time - 1
 
 
 def has_time_label(component: str) -> bool:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import InputError
+from detnewton.formats.pattern_derivation import estimate_time_across_offset
 from detnewton.formats.snapshot_pattern import (
     escape_literal,
     format_snapshot_name,
@@ -137,7 +138,8 @@ def _iterate_matches(
 ) -> Iterator[str]:
     """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together."""
     prefix, *deeper_prefixes = prefixes
-    limit = parse_logical_time(prefix, before.rsplit("/", len(deeper_prefixes))[0])
+    limit = parse_logical_time(prefix, reference := before.rsplit("/", len(deeper_prefixes))[0])
+    offset_siblings: dict[int | None, str] = {}
     groups: dict[int | None, list[str]] = defaultdict(list)
     for parent in parents:
         for path in list_child_paths(location, parent, on_unlisted):
@@ -145,9 +147,17 @@ def _iterate_matches(
                 _check_keyless_field(prefix, path, prefixes[-1])
             if matches_pattern(prefix, path):
                 groups[parse_logical_time(prefix, path)].append(path)
-    for logical_time in sorted(groups, key=lambda key: key or 0, reverse=True):
+            elif is_derived and limit and (estimate := estimate_time_across_offset(prefix, path, reference)):
+                offset_siblings |= {estimate: path} if estimate < limit else {}
+    for logical_time in sorted(groups.keys() | offset_siblings.keys(), key=lambda key: key or 0, reverse=True):
         if limit is not None and logical_time is not None and logical_time >= limit + bool(deeper_prefixes):
             continue
+        if logical_time in offset_siblings:
+            raise InputError(
+                f"only one of {offset_siblings[logical_time]!r} and {reference!r} has a UTC offset, so their order "
+                f"needs a time zone; in snapshot_pattern (--snapshot-pattern), which is {prefixes[-1]!r}, end the time "
+                "with %{ZONE}z, such as %{America/Los_Angeles}z"
+            )
         if deeper_prefixes:
             yield from _iterate_matches(
                 location, deeper_prefixes, groups[logical_time], before, on_unlisted, is_derived
