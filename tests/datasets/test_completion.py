@@ -114,3 +114,44 @@ def test_label_marker_is_refused_without_a_root(manifest):
     assert get_names(run_listing(config, manifest=manifest)) == ["hour-1"]
     with pytest.raises(InputError, match=r"label_marker='_FINAL' needs snapshots\.root"):
         run_listing(config, manifest=manifest, marker="_FINAL", label_marker="_FINAL")
+
+
+def format_part_name(index, job):
+    return f"part-{index:05}-{job:08}-0000-4000-8000-000000000000.c000.parquet"
+
+
+@pytest.mark.parametrize("completion", ["parent-marker", "job-commit"])
+@pytest.mark.parametrize("staging", [f"_temporary/0/task_1/{NEWEST}", f"{NEWEST}/.hive-staging_1/-ext-10000"])
+@pytest.mark.parametrize(("index", "time", "is_complete"), [(0, 150, True), (1, 150, False), (0, 250, False)])
+def test_staged_file_counts_until_a_later_run_commits_its_task(root, completion, staging, index, time, is_complete):
+    config = SnapshotSettings(root=str(root), completion=completion)
+    for name in format_part_name(index, job=1), f".{format_part_name(index, job=1)}.crc":
+        create_file(root, f"{staging}/{name}", time)
+    create_file(root, f"{NEWEST}/{format_part_name(0, job=2)}", 200)
+    create_file(root, "_SUCCESS", 300)
+    assert find_scheduled_name(config) == (NEWEST if is_complete else OLDER)
+
+
+def test_job_commit_waits_for_files_that_impala_stages_in_the_root(root):
+    config = SnapshotSettings(root=str(root), completion="job-commit")
+    create_files(root, staged_path := f"_impala_insert_staging/4a_5b/.4a-5b_1_dir/{NEWEST}/d.parq")
+    assert find_scheduled_name(config) == OLDER
+    (root / staged_path).unlink()
+    assert find_scheduled_name(config) == NEWEST
+
+
+def test_window_waits_for_an_unidentified_job_above_an_older_snapshot(root):
+    config, name = SnapshotSettings(root=str(root), completion="job-commit"), "dt=2027-01-09/hour=00"
+    create_files(root, f"{name}/d.parquet")
+    (root / "dt=2027-01-08/_temporary/0").mkdir(parents=True)
+    with pytest.raises(IncompleteSnapshotError, match=r"hour=09.*a _temporary directory above it"):
+        run_listing(config, name, window=3)
+    create_files(root, "dt=2027-01-08/_temporary/0/task_1/hour=09/e.parquet")
+    assert get_names(run_listing(config, name, window=3)) == [name, OLDER]
+
+
+def test_window_ignores_a_placeholder_date(tmp_path):
+    names = ["dt=2027-03-02", "dt=2027-03-01"]
+    for name in *names, "dt=0000-00-00", "dt=9999-99-99":
+        create_files(tmp_path, f"{name}/a.parquet", f"{name}/_SUCCESS")
+    assert get_names(run_listing(SnapshotSettings(root=str(tmp_path)), names[0], window=2)) == names

@@ -1,6 +1,8 @@
 """Manifests built from files, and stored ones."""
 
 import json
+import os
+from contextlib import nullcontext
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -111,3 +113,32 @@ def test_snapshot_that_gains_a_file_while_it_is_measured_is_refused(tmp_path, mo
     monkeypatch.setattr(manifest, "count_rows", count_rows)
     with pytest.raises(InputError, match="files were added or removed"):
         build_manifest(str(tmp_path), DataSettings())
+
+
+def test_snapshot_that_lacks_a_numbered_file_is_refused(tmp_path):
+    write_shard(tmp_path / "part-00000-of-00002.parquet", [1])
+    with pytest.raises(InputError, match="has 1 of the 2 files"):
+        build_manifest(str(tmp_path), DataSettings())
+    write_shard(tmp_path / "part-00001-of-00002.parquet", [1])
+    assert len(build_manifest(str(tmp_path), DataSettings())) == 2
+
+
+def test_snapshot_below_a_job_without_staged_files_is_refused(tmp_path):
+    (directory := tmp_path / "dt=1/hour=2").mkdir(parents=True)
+    write_shard(directory / "a.parquet", [1])
+    (tmp_path / "_temporary").mkdir()
+    with pytest.raises(InputError, match="a _temporary directory above it"):
+        build_manifest(str(directory), DataSettings())
+    (tmp_path / "_temporary").rmdir()
+    assert len(build_manifest(str(directory), DataSettings())) == 1
+
+
+@pytest.mark.parametrize(("marker", "time", "is_refused"), [("_DONE", 2, False), ("_DONE", 0, True), ("_RUN", 2, True)])
+def test_custom_marker_overrides_a_leftover_staging_directory(tmp_path, marker, time, is_refused):
+    write_shard(tmp_path / "a.parquet", [1])
+    (tmp_path / "_temporary").mkdir()
+    (tmp_path / marker).touch()
+    os.utime(tmp_path / "a.parquet", (1, 1))
+    os.utime(tmp_path / marker, (time, time))
+    with pytest.raises(InputError, match="is still being written") if is_refused else nullcontext():
+        assert len(build_manifest(str(tmp_path), DataSettings())) == 1

@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing clients' requests.
 **Cause.** The retrain waited only while the key of every site was unchanged. One new file among a site's old ones passed too, and so did
 the previous cycle's `label_marker` beside new files.
 
-**Fix.** A model records a `FileSummary` for each recurring name and site, and for each `label_marker`. A retrain waits while any of them may share
+**Fix.** A model records a `FileSummary` for each recurring name and site, which identifies its marker too. A retrain waits while any of them may share
 a file with the summary of an earlier time. A suspended site keeps its summary. A waiting retrain records the sites that are already new, so that the next cycle
 does not take their files.
 

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
+from detnewton.control.recurring_names import release_files
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -41,6 +42,8 @@ def finish_attempt(
         _record_sampling(draft, retrain)
         _record_verdict(draft, retrain)
         _record_served_evaluation(draft, retrain)
+        if outcome.state is not RetrainState.PUBLISHED and retrain.result is None:
+            release_files(draft, retrain)
         if outcome.state is RetrainState.FAILED and retrain.result is None and _may_have_wrong_time(retrain):
             _discard_time(draft, retrain.request)
     return retrain

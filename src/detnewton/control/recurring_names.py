@@ -1,8 +1,12 @@
 """Under a name that recurs, a file belongs to one logical time: the first for which a retrain has listed it."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from detnewton.control.draft import StateDraft
+from detnewton.control.order import find_last_occurrence
 from detnewton.control.state import FileSet, ModelRecord, Retrain, SnapshotRecord
 from detnewton.formats.file_summaries import FileSummary
 
@@ -12,6 +16,8 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
     name = retrain.request.snapshot.name
     summaries = files.file_summaries.get(name, {})
     sites = set(_list_earlier_sites(record, summaries))
+    if sites and not _has_period(retrain.request.pattern) and _is_rewritten_across_times(record, summaries):
+        sites.clear()
     if record.previous_key:
         compared_sites = files.site_keys.keys() & record.previous_site_keys.keys()
         same_sites = {site for site in compared_sites if files.site_keys[site] == record.previous_site_keys[site]}
@@ -25,7 +31,7 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
         return None
     return (
         f"{name!r} still has the files of an earlier due time or logical_time{_format_sites(sites)}: every file must "
-        "be rewritten or deleted, unless the request has allow_older (--allow-older)"
+        "be rewritten or deleted, including the marker, unless the request has allow_older (--allow-older)"
     )
 
 
@@ -44,29 +50,78 @@ def describe_other_cycle(
 def record_new_sites(draft: StateDraft, retrain: Retrain, files: FileSet) -> None:
     """Record the sites that a waiting `retrain` finds rewritten, so that a later time does not take them for its own.
 
-    Their first listing stands, because the next rewrite may already be that of the later time.
+    Their first listing stands, because the next rewrite may already be that of the later time. Only a correction,
+    which keeps some of the files and has a new marker, replaces it.
     """
     model_name, name = retrain.request.model, retrain.request.snapshot.name
     record, summaries = draft.state.get_model(model_name).snapshots[name], files.file_summaries.get(name, {})
     excluded_sites = set(_list_earlier_sites(record, summaries))
     for site, recorded in record.file_summaries.items():
-        if site in summaries and recorded.logical_time == summaries[site].logical_time:
-            excluded_sites.add(site)
+        if (item := summaries.get(site)) and recorded.logical_time == item.logical_time:
+            is_correction = recorded.may_share_file(item) and recorded.marker_key != item.marker_key
+            if recorded.is_accepted or not is_correction:
+                excluded_sites.add(site)
     if record.file_summaries:  # Otherwise nothing shows which files are new.
-        _put_summaries(draft, model_name, name, {s: item for s, item in summaries.items() if s not in excluded_sites})
+        new_sites = sorted(summaries.keys() - excluded_sites)
+        _put_summaries(draft, model_name, name, {s: replace(summaries[s], is_accepted=False) for s in new_sites})
 
 
 def record_window(draft: StateDraft, retrain: Retrain, files: FileSet) -> None:
-    """An older snapshot's files may be of the next cycle, unless they were written before those of the newest."""
-    newest_name = retrain.request.snapshot.name
-    newest = files.file_summaries.get(newest_name, {})
-    for name, summaries in files.file_summaries.items():
-        certain = {
-            site: item
-            for site, item in summaries.items()
-            if name == newest_name or (site in newest and item.newest_time_ns < newest[site].oldest_time_ns)
+    """An older snapshot's files may be of the next cycle, unless they were written before those of the newest.
+
+    If the name's next time is nearer than its last, they must precede those of every later snapshot in the window.
+    """
+    request = retrain.request
+    certain: dict[str, dict[str, FileSummary]] = defaultdict(dict)
+    for site, newest in files.file_summaries.get(request.snapshot.name, {}).items():
+        certain[request.snapshot.name][site] = newest
+        items = {name: summaries[site] for name, summaries in files.file_summaries.items() if site in summaries}
+        earliest_time_ns = newest.oldest_time_ns
+        for name, item in sorted(items.items(), key=lambda pair: -pair[1].logical_time):
+            if item.newest_time_ns < earliest_time_ns or (
+                item.newest_time_ns < newest.oldest_time_ns
+                and not _recurs_by(request.pattern, name, item, 2 * newest.logical_time - item.logical_time)
+            ):
+                certain[name][site] = item
+            earliest_time_ns = min(earliest_time_ns, item.oldest_time_ns)
+    for name, summaries in certain.items():
+        _put_summaries(draft, request.model, name, summaries)
+
+
+def release_files(draft: StateDraft, retrain: Retrain) -> None:
+    """Let a later time take the files of a request that has ended, unless a schedule or a publication has them too."""
+    model_name, snapshot = retrain.request.model, retrain.request.snapshot
+    record = draft.state.get_model(model_name).snapshots.get(snapshot.name)
+    if record and snapshot.time and record.time == snapshot.time and not record.key:
+        listed = {
+            site: item for site, item in record.file_summaries.items() if item.logical_time == snapshot.time.value
         }
-        _put_summaries(draft, retrain.request.model, name, certain)
+        released = {site: replace(item, is_accepted=False) for site, item in listed.items()}
+        _put_summaries(draft, model_name, snapshot.name, released)
+
+
+def _recurs_by(pattern: str, name: str, summary: FileSummary, unix_time: int) -> bool:
+    time = find_last_occurrence(pattern, name, unix_time).time
+    return time is None or time.value > summary.logical_time
+
+
+def _has_period(pattern: str) -> bool:
+    return "%" in pattern.replace("%%", "")
+
+
+def _is_rewritten_across_times(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> bool:
+    """Return whether every site has been rewritten since the last accepted listing, and has then stayed unchanged.
+
+    A name such as `latest` does not state its writers' period, so a due time may fall between two sites' rewrites.
+    The retrain that saw the last of them has waited in vain for the others to be rewritten again.
+    """
+    return all(
+        (recorded := record.file_summaries.get(site))
+        and not recorded.is_accepted
+        and recorded.logical_time < item.logical_time
+        and recorded.has_same_files(item)
+        for site, item in summaries.items()
+    )
 
 
 def _put_summaries(draft: StateDraft, model_name: str, name: str, summaries: dict[str, FileSummary]) -> None:
@@ -77,9 +132,12 @@ def _put_summaries(draft: StateDraft, model_name: str, name: str, summaries: dic
 
 
 def _find_overlaps(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> dict[str, FileSummary]:
-    """Return the recorded summaries that may share a file with the same site's of `summaries`."""
-    recorded = record.file_summaries.items()
-    return {site: other for site, other in recorded if site in summaries and other.may_share_file(summaries[site])}
+    """Return the recorded summaries that may share a file or the marker with the same site's of `summaries`."""
+    return {
+        site: other
+        for site, other in record.file_summaries.items()
+        if site in summaries and (other.may_share_file(summaries[site]) or other.has_same_marker(summaries[site]))
+    }
 
 
 def _list_earlier_sites(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> list[str]:

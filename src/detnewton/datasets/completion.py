@@ -1,12 +1,44 @@
 """Evidence that a partition without its own marker is complete, under a declared `snapshots.completion`."""
 
+import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
-from detnewton.readers.names import is_staging
-from detnewton.readers.stores.data_file import DataFile, FileStore
+from detnewton.readers.names import SUCCESS_MARKER, is_staging
+from detnewton.readers.stores.data_file import DataFile, Directory, FileStore
+
+IMPALA_STAGING_NAME = "_impala_insert_staging"
+"""Impala leaves this directory behind, empty, when it has committed."""
 
 _HADOOP_STAGING_NAME = "_temporary"
+_MARKER_NAME = re.compile(r"_(labels_|job_)?(done|ready|success|final|finished|completed?)", re.IGNORECASE)
+_NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
+"""As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
+_RUN_SPECIFIC_TEXT = re.compile(r"^(\.|_tmp\.)+|\.crc$|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+"""A job's UUID, and the affixes of a checksum file or an unfinished file."""
+
+
+class CommittedFiles:
+    """A snapshot's visible files, which show whether a staged file is left over from a failed job or task."""
+
+    def __init__(self, store: FileStore, files: Iterable[DataFile]) -> None:
+        self._store = store
+        self._times_ns = {_normalize_path(file.path): file.modification_time_ns or 0 for file in files}
+
+    def replaces_file(self, parent: str, staged: DataFile) -> bool:
+        """Return whether a later run has committed the task output `staged`, of a staging directory in `parent`.
+
+        The times alone do not show it: a job that is killed during its commit may leave only its older files staged.
+        """
+        components = _normalize_path(staged.path).removeprefix(parent).split("/")
+        paths = ("/".join([parent, *components[start:]]) for start in range(len(components)))
+        return any(self._times_ns.get(path, 0) > (staged.modification_time_ns or 0) for path in paths)
+
+    def replaces_directory(self, directory: str) -> bool:
+        """Return whether the staging directory has files, and a later run has committed each of them."""
+        parent, files = directory.rpartition("/")[0], list(_iterate_files(self._store, directory))
+        return bool(files) and all(self.replaces_file(parent, file) for file in files)
 
 
 def has_parent_marker(store: FileStore, directory: str, snapshot: str, marker: str, files: Iterable[DataFile]) -> bool:
@@ -16,14 +48,20 @@ def has_parent_marker(store: FileStore, directory: str, snapshot: str, marker: s
     return any(file and (file.modification_time_ns or 0) >= newest_time_ns for file in markers)
 
 
-def is_staged_in_parent(store: FileStore, directory: str, snapshot: str) -> bool:
+def has_custom_marker(entries: Directory, files: Iterable[DataFile]) -> bool:
+    """Return whether `entries` has a conventional marker, such as `_DONE`, that is as new as each of `files`."""
+    newest_time_ns = max(file.modification_time_ns or 0 for file in files)
+    markers = (file for name, file in entries.items() if file and _MARKER_NAME.fullmatch(name))
+    return any((file.modification_time_ns or 0) >= newest_time_ns for file in markers)
+
+
+def is_staged_in_parent(store: FileStore, directory: str, snapshot: str, committed: CommittedFiles) -> bool:
     """Return whether a staging directory above the snapshot's, up to the root, still holds a file of this partition."""
     return any(
-        f"/{partition}/" in path
+        f"/{partition}/" in file.path.removeprefix(parent) and not committed.replaces_file(parent, file)
         for parent, partition in _iterate_parents(directory, snapshot)
-        for name, file in store.list_directory(parent).items()
-        if file is None and is_staging(name)
-        for path in _iterate_relative_paths(store, f"{parent}/{name}")
+        for name in _list_staging_names(store, parent)
+        for file in _iterate_files(store, f"{parent}/{name}")
     )
 
 
@@ -33,11 +71,37 @@ def has_unidentified_job(store: FileStore, directory: str, snapshot: str) -> boo
     Commit algorithm 2 moves each task's files at once, so between its tasks such a job has only empty directories.
     """
     for parent, _ in _iterate_parents(directory, snapshot):
-        names = [name for name, file in store.list_directory(parent).items() if file is None and is_staging(name)]
-        paths = (path for name in names for path in _iterate_relative_paths(store, f"{parent}/{name}"))
-        if _HADOOP_STAGING_NAME in names and not any(paths):
+        names = _list_staging_names(store, parent)
+        files = (file for name in names for file in _iterate_files(store, f"{parent}/{name}"))
+        if _HADOOP_STAGING_NAME in names and next(files, None) is None:
             return True
     return False
+
+
+def describe_numbered_files(snapshot: str, paths: Iterable[str]) -> str | None:
+    """Return an error message if the file names state a file count that all directories together do not reach."""
+    indices: dict[tuple[str, int], set[int]] = defaultdict(set)
+    for path in paths:
+        match = _NUMBERED_FILE_NAME.match(path.rpartition("/")[2])
+        if match and int(match["index"]) <= int(match["count"]):
+            indices[match["prefix"], int(match["count"])].add(int(match["index"]))
+    for (prefix, expected_count), present in indices.items():
+        if len(present) < expected_count:
+            return (
+                f"snapshot {snapshot!r} has {len(present)} of the {expected_count} files that the names beginning with "
+                f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
+            )
+    return None
+
+
+def _normalize_path(path: str) -> str:
+    directory, _, name = path.rpartition("/")
+    return f"{directory}/{_RUN_SPECIFIC_TEXT.sub('', name)}"
+
+
+def _list_staging_names(store: FileStore, directory: str) -> list[str]:
+    names = (name for name, file in store.list_directory(directory).items() if file is None)
+    return [name for name in names if is_staging(name) or name == IMPALA_STAGING_NAME]
 
 
 def _iterate_parents(directory: str, snapshot: str) -> Iterator[tuple[str, str]]:
@@ -47,9 +111,8 @@ def _iterate_parents(directory: str, snapshot: str) -> Iterator[tuple[str, str]]
         yield parent, "/".join(components)
 
 
-def _iterate_relative_paths(store: FileStore, directory: str) -> Iterator[str]:
-    """Yield the path of each file below `directory`, with a leading slash. A commit may remove any directory."""
+def _iterate_files(store: FileStore, directory: str) -> Iterator[DataFile]:
+    """Yield each file below `directory`. A commit may remove any directory."""
     with suppress(FileNotFoundError):
         for name, file in store.list_directory(directory).items():
-            paths = [""] if file else _iterate_relative_paths(store, f"{directory}/{name}")
-            yield from (f"/{name}{path}" for path in paths)
+            yield from [file] if file else _iterate_files(store, f"{directory}/{name}")

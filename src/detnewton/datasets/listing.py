@@ -12,7 +12,15 @@ from urllib.parse import unquote
 import xxhash
 from msgspec import structs
 
-from detnewton.datasets.completion import has_parent_marker, has_unidentified_job, is_staged_in_parent
+from detnewton.datasets.completion import (
+    IMPALA_STAGING_NAME,
+    CommittedFiles,
+    describe_numbered_files,
+    has_custom_marker,
+    has_parent_marker,
+    has_unidentified_job,
+    is_staged_in_parent,
+)
 from detnewton.datasets.partitions import NULL_PARTITION_VALUE
 from detnewton.datasets.snapshots import (
     DataFile,
@@ -40,9 +48,6 @@ from detnewton.row_filter.tree import list_filter_columns
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
-
-_IMPALA_STAGING_NAME = "_impala_insert_staging"
-"""Impala leaves this directory behind, empty, when it has committed."""
 
 
 @dataclass(frozen=True)
@@ -164,7 +169,14 @@ def compute_site_digests(
     return {site: compute_digest(group) for site, group in groups.items()}
 
 
-def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:
+def has_marker(
+    location: DataLocation,
+    snapshot: str,
+    marker: str = SUCCESS_MARKER,
+    *,
+    site: str | None = None,
+    ignores_unidentified_job: bool = False,
+) -> bool:
     """Return whether the snapshot has the file `marker` in the root of `site`, or in every root.
 
     What `location.completion` declares stands for that file.
@@ -172,12 +184,22 @@ def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARK
     for uri in location.get_snapshot_uris(snapshot, site).values():
         store, directory = resolve_uri(uri)
         with translate_read_errors(f"marker {directory}/{marker}"):
-            if store.find_file(f"{directory}/{marker}") is None and not _is_committed(location, uri, snapshot, marker):
+            has_file = store.find_file(f"{directory}/{marker}") is not None
+            if not (has_file or _is_committed(location, uri, snapshot, marker, ignores_unidentified_job)):
                 return False
     return True
 
 
-def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str) -> bool:
+def awaits_unidentified_job(location: DataLocation, snapshot: str, marker: str) -> bool:
+    """Return whether `has_marker` is false only because a job above the snapshot has not shown its partition yet."""
+    return (
+        location.completion == "job-commit"
+        and has_marker(location, snapshot, marker, ignores_unidentified_job=True)
+        and not has_marker(location, snapshot, marker)
+    )
+
+
+def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str, ignores_unidentified_job: bool) -> bool:
     if location.completion == "marker":
         return False
     store, directory = resolve_uri(uri)
@@ -190,9 +212,11 @@ def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str) 
     if location.completion == "parent-marker":
         if not has_parent_marker(store, directory, snapshot, marker, files):
             return False
-    elif has_unidentified_job(store, directory, snapshot):
+    elif not ignores_unidentified_job and has_unidentified_job(store, directory, snapshot):
         return False
-    return not (_find_staging_entry(list_directory, directory) or is_staged_in_parent(store, directory, snapshot))
+    committed = CommittedFiles(store, files)
+    staging_path = _find_staging_entry(list_directory, directory, committed)
+    return not (staging_path or is_staged_in_parent(store, directory, snapshot, committed))
 
 
 def _iterate_visible_files(list_directory: Callable[[str], Directory], directory: str) -> Iterator[DataFile]:
@@ -216,19 +240,27 @@ def find_staging_path(location: DataLocation, snapshot: str, entries: Iterable[F
     return None
 
 
-def check_not_staged(snapshot_uri: str) -> None:
-    """Raise `InputError` if the directory has no `_SUCCESS` file, and a job has yet to commit files to it."""
+def check_not_staged(snapshot_uri: str, files: list[DataFile]) -> None:
+    """Raise `InputError` if the directory has no marker, and a job has yet to add to its `files`."""
     store, directory = resolve_uri(snapshot_uri)
     with translate_read_errors(f"directory {directory}"):
         if store.find_file(directory) or store.find_file(f"{directory}/{SUCCESS_MARKER}"):
             return
-        if path := _find_staging_entry(store.list_tree(directory), directory):
+        if has_custom_marker(store.list_directory(directory), files):  # The deployment's settings are unknown.
+            return
+        committed = CommittedFiles(store, files)
+        if path := _find_staging_entry(store.list_tree(directory), directory, committed):
             raise InputError(describe_staging(directory, path))
+        if cause := describe_numbered_files(directory, (file.path for file in files)):
+            raise InputError(cause)
         # The root is unknown. A job that partitions its output stages it above the directories `KEY=VALUE`.
         components = list(takewhile(lambda name: "=" in name, reversed(directory.split("/")[1:])))
+        partition = "/".join(reversed(components))
         with suppress(PermissionError):  # The credentials may be limited to the snapshot.
-            if components and is_staged_in_parent(store, directory, "/".join(reversed(components))):
+            if partition and is_staged_in_parent(store, directory, partition, committed):
                 raise InputError(describe_staging(directory, "files in a staging directory above it"))
+            if partition and has_unidentified_job(store, directory, partition):
+                raise InputError(describe_staging(directory, "a _temporary directory above it without any file"))
 
 
 def describe_staging(snapshot: str, path: str) -> str:
@@ -238,15 +270,19 @@ def describe_staging(snapshot: str, path: str) -> str:
     )
 
 
-def _find_staging_entry(list_directory: Callable[[str], Directory], directory: str) -> str | None:
+def _find_staging_entry(
+    list_directory: Callable[[str], Directory], directory: str, committed: CommittedFiles | None = None
+) -> str | None:
+    """Skip the staging directories that `committed` replaces."""
     children = list_directory(directory)
     for name, file in children.items():
         path = f"{directory}/{name}"
         is_running = name.startswith("_started_") and name.replace("_started_", "_committed_") not in children
-        if is_running or is_staging(name) or (file is None and name == _IMPALA_STAGING_NAME and list_directory(path)):
-            return path
-        if file is None and is_listed_directory(name) and (staging_path := _find_staging_entry(list_directory, path)):
-            return staging_path
+        if is_running or is_staging(name) or (file is None and name == IMPALA_STAGING_NAME and list_directory(path)):
+            if not (file is None and committed and committed.replaces_directory(path)):
+                return path
+        elif not file and is_listed_directory(name) and (entry := _find_staging_entry(list_directory, path, committed)):
+            return entry
     return None
 
 

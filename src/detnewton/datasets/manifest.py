@@ -94,8 +94,9 @@ def build_manifest(snapshot_uri: str, settings: DataSettings, *, hashes_files: b
     shards = list_shard_files(snapshot_uri)
     if not shards:
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
-    check_not_staged(snapshot_uri)
-    thread_count = _choose_thread_count([file for files in shards.values() for file in files])
+    listed_files = [file for files in shards.values() for file in files]
+    check_not_staged(snapshot_uri, listed_files)
+    thread_count = _choose_thread_count(listed_files)
 
     def build_entry(shard: str) -> ManifestEntry:
         if hashes_files:

@@ -21,6 +21,21 @@ class FileSummary(msgspec.Struct, frozen=True, array_like=True):
     """The range of their modification times."""
     keys: tuple[int, ...]
     """A hash of each file's identity. Empty if there are more than `MAX_KEY_COUNT`."""
+    marker_key: int | None = None
+    """A hash of the identity of the marker that declares them complete."""
+    is_accepted: bool = True
+    """False if only a retrain that waits for another site, or a request that did not publish, has listed them."""
+
+    def attach_marker(self, time_ns: int, byte_count: int, version: str) -> "FileSummary":
+        marker_key = xxhash.xxh32_intdigest(encode_value((time_ns, byte_count, version)))
+        return msgspec.structs.replace(self, marker_key=marker_key)
+
+    def has_same_marker(self, other: "FileSummary") -> bool:
+        return self.marker_key is not None and self.marker_key == other.marker_key
+
+    def has_same_files(self, other: "FileSummary") -> bool:
+        times = self.oldest_time_ns, self.newest_time_ns
+        return times == (other.oldest_time_ns, other.newest_time_ns) and self.keys == other.keys
 
     def may_share_file(self, other: "FileSummary") -> bool:
         """False is certain. True can be wrong only if both sets of files were written during the same period."""

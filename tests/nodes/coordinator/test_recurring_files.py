@@ -9,29 +9,34 @@ from msgspec.structs import replace
 from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
+from detnewton.formats.reports import RetrainState
 from tests.nodes.coordinator.simulated_leader import Case, SimulatedLeader, format_name
 
 SITES = "east", "west"
 
 
 class Pipeline:
-    def __init__(self, directory):
-        self.directory, self.times = directory, itertools.count(1)
+    def __init__(self, directory, pattern="hour=%H"):
+        self.directory, self.times, self.pattern = directory, itertools.count(1), pattern
         roots = {site: str(directory / site) for site in SITES}
-        self.leader = SimulatedLeader(Case("site_roots", "marker", "_SUCCESS", "hour=%H", False), {"site_roots": roots})
+        self.leader = SimulatedLeader(Case("site_roots", "marker", "_SUCCESS", pattern, False), {"site_roots": roots})
 
-    def write_files(self, hour, indices=(0,), sites=SITES, time=None):
+    def write_files(self, hour, indices=(0,), sites=SITES, time=None, markers=("_SUCCESS",)):
         for site in sites:
-            (directory := self.directory / site / format_name("hour=%H", hour)).mkdir(parents=True, exist_ok=True)
-            for name in *(f"part-{index}.parquet" for index in indices), "_SUCCESS":
+            (directory := self.directory / site / format_name(self.pattern, hour)).mkdir(parents=True, exist_ok=True)
+            for name in *(f"part-{index}.parquet" for index in indices), *markers:
                 (directory / name).write_bytes(b"r" * (hour + 1))
                 os.utime(directory / name, (time or next(self.times),) * 2)
 
     async def request_hour(self, hour, **options):
         """Return the hours of the day in the published window, which is empty while the retrain waits."""
-        await self.leader.submit_request(format_name("hour=%H", hour), hour, **options)
+        await self.leader.submit_request(format_name(self.pattern, hour), hour, **options)
         listings = await self.leader.publish_windows()
         return [int(snapshot.catalog.snapshot[-2:]) for listing in listings for snapshot in listing.snapshots]
+
+    async def is_published(self, hour):
+        await self.leader.submit_request(format_name(self.pattern, hour), hour)
+        return bool(await self.leader.publish_windows())
 
     async def publish_hours(self, *hours):
         for hour in hours:
@@ -104,6 +109,69 @@ async def test_records_without_summaries_compare_the_keys(pipeline):
     assert await pipeline.request_hour(29) == []
     pipeline.write_files(29, sites=["east"])
     assert await pipeline.request_hour(29) == [5, 3]
+
+
+async def test_latest_is_published_if_due_times_fall_between_the_sites_rewrites(tmp_path):
+    pipeline = Pipeline(tmp_path, "latest")
+    pipeline.write_files(0)
+    published_hours = []
+    for hour in range(13):
+        if hour % 6 in (1, 3):
+            pipeline.write_files(hour, sites=["west" if hour % 6 == 1 else "east"])
+        if await pipeline.is_published(hour):
+            published_hours.append(hour)
+    assert published_hours == [0, 4, 10]
+
+
+async def test_name_with_a_period_never_combines_the_sites_of_two_cycles(pipeline):
+    await pipeline.publish_hours(5)
+    for hour, sites in (29, ["west"]), (53, ["east"]), (77, []):
+        pipeline.write_files(hour, sites=sites)
+        assert not await pipeline.is_published(hour)
+
+
+@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
+async def test_marker_of_the_previous_cycle_does_not_complete_new_files(tmp_path, pattern):
+    pipeline = Pipeline(tmp_path, pattern)
+    pipeline.write_files(5)
+    assert await pipeline.is_published(5)
+    pipeline.write_files(29, markers=())
+    assert [await pipeline.is_published(hour) for hour in (29, 53, 77)] == [False] * 3
+    pipeline.write_files(77, indices=[1])
+    assert await pipeline.is_published(77)
+
+
+async def test_window_does_not_record_the_next_hour_that_was_written_early(pipeline):
+    for hour in 6, 28, 30, 29:
+        pipeline.write_files(hour)
+    assert await pipeline.request_hour(29)
+    assert await pipeline.request_hour(30) == [6, 5, 4]
+
+
+async def test_window_records_a_recent_hour_that_was_written_late(pipeline):
+    for hour in 4, 3, 5:
+        pipeline.write_files(hour)
+    assert await pipeline.request_hour(5) == [5, 4, 3]
+    assert await pipeline.request_hour(27) == []
+
+
+async def test_cached_files_are_not_recorded_with_the_next_cycles_marker(pipeline):
+    await pipeline.publish_hours(6, 28)
+    for hour in 29, 30:
+        pipeline.write_files(hour)
+    assert await pipeline.request_hour(29)
+    assert await pipeline.request_hour(30) == [6, 5, 4]
+
+
+async def test_files_of_a_failed_request_are_published_once_at_a_later_time(tmp_path):
+    pipeline = Pipeline(tmp_path, "latest")
+    pipeline.write_files(0)
+    assert await pipeline.is_published(0)
+    pipeline.write_files(1)
+    await pipeline.leader.submit_request("latest", 1)
+    pipeline.leader.finish(RetrainState.FAILED)
+    assert not pipeline.leader.state.list_unfinished()
+    assert [await pipeline.is_published(hour) for hour in (2, 3, 4)] == [True, False, False]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No retrain has listed the files under their own time")

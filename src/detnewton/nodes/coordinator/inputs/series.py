@@ -1,6 +1,7 @@
 """Listing the directories that match a snapshot pattern, newest first. Every function blocks."""
 
 import re
+import string
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
@@ -119,7 +120,11 @@ def _check_keyless_field(prefix: str, path: str, pattern: str) -> None:
     if not (match := _KEYLESS_FIELD.search(prefix)) or is_wrapping(prefix):
         return
     head, tail = pattern[: match.start(1)], pattern[match.end(1) :]
-    if parse_logical_time(prefix, path) is None and matches_pattern(f"{head}%N{match[2]}", path):
+    if parse_logical_time(prefix, path) is not None or not matches_pattern(f"{head}%N{match[2]}", path):
+        return
+    # In a placeholder such as `dt=0000-00-00`, the other fields are no time either.
+    stem = path[: len(path) - len(match[2])].rstrip(string.digits)
+    if parse_logical_time(prefix, f"{stem}01{match[2]}") is not None:
         raise InputError(
             f"the last number of {path!r} is no field of a time, so that of its siblings may be an id too; set "
             f"snapshot_pattern (--snapshot-pattern) to '{head}ID{tail}' with the id, or to "

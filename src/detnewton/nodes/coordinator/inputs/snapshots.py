@@ -1,9 +1,10 @@
 """What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
+import dataclasses
 import hashlib
 import math
 import re
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby, islice
@@ -12,6 +13,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
+from detnewton.datasets.completion import describe_numbered_files
 from detnewton.datasets.listing import (
     DataLocation,
     compute_change_digest,
@@ -33,10 +35,12 @@ from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.fingerprints import SHARD_PREFIX
 from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSettings
+from detnewton.formats.snapshot_pattern import parse_logical_time
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
-from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.names import SUCCESS_MARKER, parse_file_name
+from detnewton.readers.stores.locations import resolve_uri
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
@@ -48,8 +52,6 @@ _PENDING_CAUSES = {
     "above it without any file, whose job may still write this snapshot",
 }
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
-_NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
-"""As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -83,6 +85,8 @@ class Snapshot:
     is_marked: bool
     manifest_digest: str
     """Of the sent manifest, or of the content of the stored ones."""
+    marker_identities: Mapping[str, tuple[int, int, str]] = dataclasses.field(default_factory=dict)
+    """If the name can recur: the modification time, size and version of each root's marker, by the root's prefix."""
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
@@ -162,6 +166,7 @@ class SnapshotInspector:
         is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
+        marker_identities = self._identify_markers(name) if is_marked else {}
         manifest_files = {} if sent_manifest else self._read_manifest_files(name)
         # A site's manifest says nothing about another site's shards.
         has_whole_manifest = sent_manifest or len(manifest_files) == len(self.location.get_snapshot_uris(name))
@@ -177,7 +182,8 @@ class SnapshotInspector:
         manifest_digest = _compute_manifest_digest(sent_manifest, manifest_files)
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
-            return known
+            is_same = known.marker_identities == marker_identities
+            return known if is_same else dataclasses.replace(known, marker_identities=marker_identities)
         stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
         entries, manifest = files.entries, sent_manifest or stored_manifest
         if is_marked and not (entries or manifest or config.shards):
@@ -192,7 +198,8 @@ class SnapshotInspector:
         if config.trust_listing:
             _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
-        return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
+        snapshot = _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
+        return dataclasses.replace(snapshot, marker_identities=marker_identities)
 
     def list_snapshot(self, name: str) -> Snapshot:
         """Take the files present for the whole snapshot. Raise `InputError` if it evidently has others."""
@@ -215,6 +222,8 @@ class SnapshotInspector:
         name = snapshot.catalog.snapshot
         if self.has_marker(name) != snapshot.is_marked:
             return False
+        if snapshot.is_marked and self._identify_markers(name) != snapshot.marker_identities:
+            return False
         return _compute_manifest_digest((), self._read_manifest_files(name)) == snapshot.manifest_digest
 
     def assume_files(self, name: str, entries: Sequence[FileEntry]) -> None:
@@ -222,6 +231,17 @@ class SnapshotInspector:
         is_local = all(entry.change_time_ns for entry in entries)
         fields = ((item.path, item.byte_count, int(item.version) if is_local else item.version) for item in entries)
         self._listings[name] = FileListing(entries, encode_array(fields))
+
+    def _identify_markers(self, name: str) -> dict[str, tuple[int, int, str]]:
+        if parse_logical_time(self._pattern, name) is not None:
+            return {}
+        identities, marker = {}, self._marker or SUCCESS_MARKER
+        for prefix, uri in self.location.get_snapshot_uris(name).items():
+            store, directory = resolve_uri(uri)
+            with translate_read_errors(f"marker {directory}/{marker}"):
+                if file := store.find_file(f"{directory}/{marker}"):
+                    identities[prefix] = file.modification_time_ns or 0, file.size, file.version
+        return identities
 
     def _omit_other_weights(
         self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
@@ -266,8 +286,8 @@ class SnapshotInspector:
         if not (config.require_marker or config.shards or is_sent) and config.completion == "marker":
             if staging_path := find_staging_path(self.location, name, files.entries):
                 raise IncompleteSnapshotError(describe_staging(name, staging_path))
-            if not manifest:
-                _check_numbered_files(name, files.entries)
+            if not manifest and (cause := describe_numbered_files(name, (entry.path for entry in files.entries))):
+                raise IncompleteSnapshotError(cause)
             has_predecessor = self._compare_with_predecessors(name, files, manifest)
             if is_newest and not (has_predecessor or manifest or config.trust_first_snapshot):
                 raise IncompleteSnapshotError(
@@ -431,21 +451,6 @@ def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
             f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
             f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
         )
-
-
-def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
-    """Raise `IncompleteSnapshotError` if file names state a file count that all directories together do not reach."""
-    indices: dict[tuple[str, int], set[int]] = defaultdict(set)
-    for entry in entries:
-        match = _NUMBERED_FILE_NAME.match(entry.path.rpartition("/")[2])
-        if match and int(match["index"]) <= int(match["count"]):
-            indices[match["prefix"], int(match["count"])].add(int(match["index"]))
-    for (prefix, expected_count), present in indices.items():
-        if len(present) < expected_count:
-            raise IncompleteSnapshotError(
-                f"snapshot {name!r} has {len(present)} of the {expected_count} files that the names beginning with "
-                f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
-            )
 
 
 def _attach_fingerprints(shard: ShardExpectation) -> ShardExpectation:

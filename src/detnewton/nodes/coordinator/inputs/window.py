@@ -9,7 +9,7 @@ from itertools import islice, takewhile
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
-from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.listing import DataLocation, awaits_unidentified_job
 from detnewton.datasets.snapshots import check_remote_ancestors
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
@@ -18,7 +18,6 @@ from detnewton.formats.file_summaries import FileSummary, summarize_files
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.snapshot_pattern import find_period_start, format_snapshot_name, is_wrapping, parse_logical_time
-from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.named_files import resolve_named_files
 from detnewton.nodes.coordinator.inputs.pruning import prune_snapshot
 from detnewton.nodes.coordinator.inputs.series import (
@@ -41,9 +40,8 @@ from detnewton.nodes.coordinator.inputs.table_window import (
     select_recorded_name,
 )
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER
-from detnewton.readers.stores.locations import resolve_uri
 from detnewton.validation.ledger import ValidationResult, compute_snapshot_key
 
 REMOTE_THREAD_COUNT = 8
@@ -195,7 +193,14 @@ def list_window(
                     name, requires_listing=bool(newest.files.entries), is_newest=False
                 )
         except (DataUnavailableError, InputError) as error:
-            if is_persistent_error(error) or isinstance(error, IncompleteSnapshotError | InputError):
+            is_incomplete = isinstance(error, IncompleteSnapshotError)
+            if (
+                is_incomplete
+                and not log
+                and awaits_unidentified_job(inspector.location, name, marker or SUCCESS_MARKER)
+            ):
+                raise  # It is probably complete, so the window waits for it as for its newest snapshot.
+            if is_incomplete or is_persistent_error(error) or isinstance(error, InputError):
                 return str(error)
             raise
         if newest.files.entries and not snapshot.files.entries:
@@ -203,7 +208,7 @@ def list_window(
         reusable[name] = snapshot
         if can_recur:
             logical_time, selected = find_period_start(pattern, logical_times[name]), prune_files(snapshot)
-            summaries[name] = _summarize_snapshot(inspector.location, selected, spec, logical_time)
+            summaries[name] = _summarize_snapshot(selected, snapshot.marker_identities, logical_time)
             key = compute_snapshot_key(snapshot.catalog, spec.settings)
             if snapshot.files.entries and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
                 return cause
@@ -229,7 +234,9 @@ def list_window(
 
     snapshots = list(map_in_threads(prune_files, [newest, *older], thread_count))
     if can_recur and spec.logical_time is not None:
-        summaries[spec.snapshot] = _summarize_snapshot(inspector.location, snapshots[0], spec, spec.logical_time)
+        # A request's manifest declares the snapshot complete, whatever the age of its marker.
+        markers = {} if spec.manifest and not spec.settings.label_marker else newest.marker_identities
+        summaries[spec.snapshot] = _summarize_snapshot(snapshots[0], markers, spec.logical_time)
     return WindowListing(
         spec=spec,
         snapshots=snapshots,
@@ -244,18 +251,15 @@ def list_window(
 
 
 def _summarize_snapshot(
-    location: DataLocation, snapshot: Snapshot, spec: RetrainSpec, logical_time: int
+    snapshot: Snapshot, marker_identities: Mapping[str, tuple[int, int, str]], logical_time: int
 ) -> dict[str, FileSummary]:
-    """Each root's `label_marker` counts as a site of its own, because an earlier cycle's declares nothing final."""
-    files = list(zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False))
-    if marker := spec.settings.label_marker:
-        for prefix, uri in location.get_snapshot_uris(snapshot.catalog.snapshot).items():
-            store, directory = resolve_uri(uri)
-            with translate_read_errors(f"marker {directory}/{marker}"):
-                if file := store.find_file(f"{directory}/{marker}"):
-                    entry = FileEntry(0, "", marker, file.size, False, file.version, prefix + marker)
-                    files.append((entry, file.modification_time_ns or 0))
-    return summarize_files(logical_time, files)
+    """A site's summary identifies the marker of its root too, because an earlier cycle's declares nothing final."""
+    files = zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False)
+    summaries = summarize_files(logical_time, files)
+    for site, summary in summaries.items():
+        if identity := marker_identities.get(f"{site}/", marker_identities.get("")):
+            summaries[site] = summary.attach_marker(*identity)
+    return summaries
 
 
 def _iterate_older_snapshots(
