@@ -6,13 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.control import registrations
-from detnewton.control.commands import DeleteModel, RegisterShards, RestoreCluster
+from detnewton.control.commands import CancelRetrain, DeleteModel, RegisterShards, RestoreCluster, SubmitRetrain
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
 from detnewton.control.registrations import MAX_SNAPSHOT_COUNT, build_context, find_registrations
 from detnewton.control.requests import build_retrain
 from detnewton.control.state import (
     ClusterState,
+    FileSet,
     LogicalTime,
     ModelRecord,
     Origin,
@@ -106,6 +107,35 @@ def test_dated_snapshot_has_its_declared_time_in_a_window():
     listing = mock.Mock(snapshots=[mock.Mock(catalog=mock.Mock(snapshot=item.name)) for item in (newest, older)])
     request = TrainingRequest(snapshot=newest, settings=TrainingSettings(), pattern=pattern)
     assert identify_snapshots(state, request, listing) == [newest, older]
+
+
+def test_window_assigns_no_files_to_an_older_snapshots_time():
+    shards = {"s": ShardRegistration("s", "listing", {"s/0": "1:a"}, file_keys=("key",))}
+    newest = SnapshotId("day/hour-04", LogicalTime("", 82_800))
+    command = RegisterShards([SnapshotRegistration(TODAY.name, "catalog", shards)], [newest, TODAY])
+    assert not get_other_cycle_keys(apply_command(ClusterState(), command, CONFIG, 0.0), TOMORROW)
+
+
+def test_replacing_files_have_a_time_only_once_they_are_trained_on():
+    state = register_files(ClusterState(), TODAY.name, time=TODAY.time, file_keys=("first",))
+    state = register_files(state, TODAY.name, time=TODAY.time, file_keys=("second",))
+    assert get_other_cycle_keys(state, TOMORROW) == {"first"}
+    draft, request = StateDraft(state, CONFIG, 0.0), TrainingRequest(snapshot=TODAY, settings=TrainingSettings())
+    registrations.record_trained_files(draft, build_retrain(draft, request, Origin.REQUEST))
+    assert get_other_cycle_keys(draft.state, TOMORROW) == {"second"}
+
+
+@pytest.mark.parametrize("other_time", [None, TOMORROW.time])
+def test_unfinished_retrain_keeps_its_registration_beside_another_time(other_time):
+    request = TrainingRequest(snapshot=TODAY, settings=TrainingSettings())
+    state = apply_command(ClusterState(), SubmitRetrain(request, FileSet(snapshot_key="a", digest="a")), CONFIG, 0.0)
+    state = register_files(state, TODAY.name, 2, TODAY.time)
+    state = register_files(state, TODAY.name, 1, other_time, model=None)
+    state = StateDecoder().decode_state(encode_changes(None, state))
+    for snapshot, file_count in (TODAY, 2), (SnapshotId(TODAY.name, other_time), 1):
+        assert len(find_registrations(state, [snapshot])[TODAY.name].shards["s"].fingerprints) == file_count
+    state = apply_command(state, CancelRetrain(state.retrains[request.compute_id()]), CONFIG, 0.0)
+    assert register_files(state, "hour-1").registrations.keys() == {TODAY.name, "hour-1"}
 
 
 def test_registration_of_release_0_5_identifies_its_cycle_by_its_listing():

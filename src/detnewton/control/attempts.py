@@ -18,6 +18,7 @@ from detnewton.control.outcomes import (
 )
 from detnewton.control.publication import publish_attempt
 from detnewton.control.recurring_names import describe_earlier_files, record_new_sites, record_window
+from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
@@ -241,5 +242,6 @@ def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
     if command.outcome is not None:
         outcome = decide_outcome(draft.state, retrain.id, command.outcome, command.coverage)
         report_outcome(draft, retrain := finish_attempt(draft, retrain.id, outcome))
+        record_trained_files(draft, retrain)
         if outcome.state is RetrainState.PUBLISHED:
             publish_attempt(draft, retrain, command.coverage)

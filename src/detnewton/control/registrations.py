@@ -30,17 +30,42 @@ def register_shards(draft: StateDraft, command: RegisterShards) -> None:
     """The registrations of a window's newest snapshots expire last."""
     number = max((item.number for item in draft.state.registrations.values()), default=0)
     stored, values = draft.state.registrations.copy(), {item.snapshot: item for item in command.registrations}
+    active = {retrain.request.snapshot for retrain in draft.state.list_unfinished() if retrain.attempt.files}
     for snapshot in reversed(command.snapshots):
-        old, value, number = stored.get(snapshot.name), values.get(snapshot.name), number + 1
+        main, value, number = stored.get(snapshot.name), values.get(snapshot.name), number + 1
         if value is None:
             continue
-        cycles = _get_cycles(old, command.pattern) if old else {}
-        if command.publishing_model and snapshot.time and _is_recurring(snapshot, command.pattern):
-            cycles = _add_cycle(cycles, command.publishing_model, snapshot.time, value)
-        if old and (old.time, old.value.catalog_digest) == (snapshot.time, value.catalog_digest):
+        cycles = _get_cycles(main, command.pattern) if main else {}
+        # An older snapshot of a window may already have the files of its next cycle.
+        is_requested = snapshot == command.snapshots[0] and _is_recurring(snapshot, command.pattern)
+        if command.publishing_model and snapshot.time and is_requested:
+            cycles = _add_cycle(cycles, command.publishing_model, snapshot.time, value, is_trained=False)
+        old = _find_stored(stored, snapshot)
+        if old and old.value.catalog_digest == value.catalog_digest:
             value = _merge_registrations(old.value, value)
+        if main and main.time != snapshot.time:
+            stored[_format_key(SnapshotId(snapshot.name, main.time))] = replace(main, cycles={})
+        stored.pop(_format_key(snapshot), None)
         stored[snapshot.name] = StoredRegistration(value, snapshot.time, number, cycles)
+    active_keys = set(map(_format_key, active))
+    stored = {key: item for key, item in stored.items() if key == item.value.snapshot or key in active_keys}
     draft.update_cluster(registrations=_expire_registrations(stored))
+
+
+def record_trained_files(draft: StateDraft, retrain: Retrain) -> None:
+    """Give the files of a converged attempt its time, also if they have replaced those of its first listing."""
+    request, stored = retrain.request, draft.state.registrations
+    snapshot, own = request.snapshot, _find_stored(stored, request.snapshot)
+    if (
+        request.publish
+        and snapshot.time
+        and own
+        and snapshot.name in stored
+        and _is_recurring(snapshot, request.pattern)
+    ):
+        main = stored[snapshot.name]
+        cycles = _add_cycle(main.cycles, request.model, snapshot.time, own.value, is_trained=True)
+        draft.update_cluster(registrations=stored | {snapshot.name: replace(main, cycles=cycles)})
 
 
 def discard_registrations(draft: StateDraft) -> None:
@@ -59,8 +84,7 @@ def discard_cycles(draft: StateDraft, model_name: str) -> None:
 
 def find_registrations(state: ClusterState, snapshots: Iterable[SnapshotId]) -> dict[str, SnapshotRegistration]:
     """Return `RetrainStart.registrations`. One of another time of a recurring name does not apply."""
-    pairs = ((snapshot, state.registrations.get(snapshot.name)) for snapshot in snapshots)
-    return {snapshot.name: stored.value for snapshot, stored in pairs if stored and stored.time == snapshot.time}
+    return {item.name: stored.value for item in snapshots if (stored := _find_stored(state.registrations, item))}
 
 
 def build_context(
@@ -88,6 +112,16 @@ def build_context(
     )
 
 
+def _format_key(snapshot: SnapshotId) -> str:
+    """Return the key of an unfinished retrain's registration while another time has that of the snapshot's name."""
+    return f"{snapshot.name}//{snapshot.time.scale}:{snapshot.time.value}" if snapshot.time else f"{snapshot.name}//"
+
+
+def _find_stored(stored: dict[str, StoredRegistration], snapshot: SnapshotId) -> StoredRegistration | None:
+    main = stored.get(snapshot.name)
+    return main if main and main.time == snapshot.time else stored.get(_format_key(snapshot))
+
+
 def _is_recurring(snapshot: SnapshotId, pattern: str) -> bool:
     return parse_snapshot(pattern, snapshot.name).time != snapshot.time
 
@@ -113,13 +147,22 @@ def _list_other_cycle_keys(
 
 
 def _add_cycle(
-    cycles: dict[str, list[CycleKeys]], model_name: str, time: LogicalTime, value: SnapshotRegistration
+    cycles: dict[str, list[CycleKeys]],
+    model_name: str,
+    time: LogicalTime,
+    value: SnapshotRegistration,
+    is_trained: bool,
 ) -> dict[str, list[CycleKeys]]:
-    """A file belongs to the time for which it was registered last, which only `allows_older` changes."""
+    """A file belongs to the time for which it was registered last, which only `allows_older` changes.
+
+    Unless `is_trained`, a time keeps its first files, because those that replace them may be of the next time.
+    """
     cycles = cycles.copy()
     for shard, registration in (value.shards | value.unconfirmed_shards).items():
         keys = set(registration.file_keys)
         own = [item for item in cycles.get(shard, ()) if item.model in ("", model_name)]
+        if not is_trained and any(item.time == time and item.model for item in own):
+            continue
         foreign = [item for item in cycles.get(shard, ()) if item.model not in ("", model_name)]
         earlier = [item for item in own if item.time != time and keys.isdisjoint(item.keys)]
         cycles[shard] = [*foreign, *earlier[-1:], CycleKeys(time, registration.file_keys, model_name)]

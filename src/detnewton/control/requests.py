@@ -18,6 +18,7 @@ from detnewton.control.outcomes import (
     restore_result,
 )
 from detnewton.control.publication import confirm_request
+from detnewton.control.registrations import record_trained_files
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -219,6 +220,7 @@ def record_content(draft: StateDraft, command: RecordContent) -> None:
         return
     if is_settled(draft.state, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))
+        record_trained_files(draft, retrain)
         if retrain.request.publish and result.state is RetrainState.PUBLISHED:  # Like any repetition, it confirms it.
             draft.update_model(retrain.request.model, service_revision=draft.advance_revision())
             record_attempt_sampling(draft, retrain.request, result)

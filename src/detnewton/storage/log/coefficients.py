@@ -98,7 +98,8 @@ class CoefficientFiles:
             if not (await self._archive.repair_blob(digest) and await asyncio.to_thread(self._verify_file, digest)):
                 raise HistoryUnavailableError(f"no reachable replica has an intact coefficient file {digest}")
         except HistoryUnavailableError:
-            self._lost_digests.add(digest)
+            if self._archive.local.disk_problem is None:  # Otherwise a peer may have a copy that cannot be stored.
+                self._lost_digests.add(digest)
             raise
         finally:
             del self._verifications[digest]

@@ -1,9 +1,10 @@
 """Verified reads that fall back to the peers and repair the local copy."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -24,6 +25,8 @@ T = TypeVar("T")
 
 _DOWNLOAD_COUNT = 16
 """Each blob costs a round trip. See journal/measurements/wide-area-latency.md."""
+_DOWNLOAD_DELAY_SECONDS = 10.0
+"""A download times out only without progress. So after each such delay, a further peer's download runs beside it."""
 
 
 class Archive:
@@ -191,16 +194,19 @@ class Archive:
         return await self._query_peers(fetch_from_same_history)
 
     async def _fetch_blob(self, digest: str) -> bytes | None:
-        """Download from the first peer that reports the blob, and from the next only if that download fails."""
+        """Download from the first peer that reports the blob, and from the next if that download fails or is slow."""
         if digest in self.document_blobs:
             return self.document_blobs[digest]
-        download_lock = asyncio.Lock()
+        download_lock, holder_numbers = asyncio.Lock(), itertools.count()
         data: bytes | None = None
 
         async def download_blob(peer: PeerArchive) -> bytes | None:
             nonlocal data
             if await peer.has_blob(digest):
-                async with download_lock:
+                async with AsyncExitStack() as stack:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(next(holder_numbers) * _DOWNLOAD_DELAY_SECONDS):
+                            await stack.enter_async_context(download_lock)
                     data = data or await peer.fetch_blob(digest)
             return data
 
