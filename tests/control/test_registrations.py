@@ -138,6 +138,15 @@ def test_unfinished_retrain_keeps_its_registration_beside_another_time(other_tim
     assert register_files(state, "hour-1").registrations.keys() == {TODAY.name, "hour-1"}
 
 
+def test_later_time_may_take_the_files_of_a_failed_request():
+    request = TrainingRequest(snapshot=TODAY, settings=TrainingSettings())
+    state = apply_command(ClusterState(), SubmitRetrain(request, FileSet(snapshot_key="a", digest="a")), CONFIG, 0.0)
+    state = register_files(state, TODAY.name, time=TODAY.time, file_keys=("key",))
+    assert get_other_cycle_keys(state, TOMORROW) == {"key"}
+    state = apply_command(state, CancelRetrain(state.retrains[request.compute_id()]), CONFIG, 0.0)
+    assert not get_other_cycle_keys(state, TOMORROW)
+
+
 def test_registration_of_release_0_5_identifies_its_cycle_by_its_listing():
     shards = {"s": ["s", "listing", {"s/0": "1:a"}]}
     fields = [{"snapshot": TODAY.name, "catalog_digest": "catalog", "shards": shards}, TODAY.time, 1]

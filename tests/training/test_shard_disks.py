@@ -189,18 +189,38 @@ def test_repeated_request_does_not_confirm_listings_that_precede_a_later_one():
     assert cluster.retrain.attempt.version == retrain.result.version and cluster.retrain.is_finished
 
 
-@pytest.mark.parametrize("is_candidate", [False, True])
-def test_request_gives_up_no_file_that_an_unfinished_retrain_has_registered(is_candidate):
+def start_retrain_with_lost_files(shards):
     cluster = DiskCluster(writer := Writer(0))
     start_hour(cluster, 1, {}, None)
-    writer.round_events[1] += (partial(writer.disks[shard].pop, f"{shard}/1") for shard in SHARDS[5:9])
+    writer.round_events[1] += (partial(writer.disks[shard].pop, f"{shard}/1") for shard in shards)
     cluster.run_attempt(timeout=60)
-    cluster.request = replace(cluster.request, publish=not is_candidate)
+    return cluster
+
+
+def test_repeated_request_gives_up_no_lost_file():
+    cluster = start_retrain_with_lost_files(SHARDS[5:9])
     cluster.submit_retrain()
     cluster.run_attempt(timeout=60)
     assert not cluster.retrain.is_finished
-    shards = cluster.state.registrations[cluster.request.snapshot.name].value
-    assert all((shards.shards | shards.unconfirmed_shards)[shard].lost_paths for shard in SHARDS[5:9])
+
+
+@pytest.mark.parametrize("lost_count", [1, 4])
+def test_lost_files_stay_lost_for_the_retrains_before_the_request_that_gives_them_up(lost_count):
+    cluster = start_retrain_with_lost_files(shards := SHARDS[5 : 5 + lost_count])
+    request, writer = cluster.request, cluster.writer
+    assert cluster.retrain.is_finished == (lost_count == 1)
+    lost_files = {f"{shard}/1": writer.final_files.pop(f"{shard}/1") for shard in shards}
+    cluster.request = replace(request, model="other")
+    cluster.submit_retrain()
+    cluster.run_attempt()
+    assert cluster.retrain.attempt.state == "published" and cluster.published.model.coverage == 1
+    cluster.request = request
+    writer.final_files |= lost_files
+    if lost_count == 1:
+        run_follow_up(cluster)
+    else:
+        cluster.run_attempt(timeout=60)
+    assert cluster.retrain.attempt.shard_errors if lost_count == 1 else not cluster.retrain.is_finished
 
 
 def test_late_shards_do_not_use_up_max_rounds():

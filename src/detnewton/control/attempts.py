@@ -242,6 +242,6 @@ def commit_round(draft: StateDraft, command: commands.CommitRound) -> None:
     if command.outcome is not None:
         outcome = decide_outcome(draft.state, retrain.id, command.outcome, command.coverage)
         report_outcome(draft, retrain := finish_attempt(draft, retrain.id, outcome))
-        record_trained_files(draft, retrain)
         if outcome.state is RetrainState.PUBLISHED:
+            record_trained_files(draft, retrain)
             publish_attempt(draft, retrain, command.coverage)

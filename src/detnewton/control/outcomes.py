@@ -5,6 +5,7 @@ from collections import defaultdict
 from detnewton.control.draft import StateDraft
 from detnewton.control.order import parse_snapshot
 from detnewton.control.recurring_names import release_files
+from detnewton.control.registrations import release_untrained_files
 from detnewton.control.state import Attempt, Interruption, Origin, Retrain, Sampling, TrainingRequest
 from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -44,9 +45,22 @@ def finish_attempt(
         _record_served_evaluation(draft, retrain)
         if outcome.state is not RetrainState.PUBLISHED and retrain.result is None:
             release_files(draft, retrain)
+            if retrain.attempt.origin is Origin.REQUEST and not _has_published_time(draft, retrain.request):
+                release_untrained_files(draft, retrain)
         if outcome.state is RetrainState.FAILED and retrain.result is None and _may_have_wrong_time(retrain):
             _discard_time(draft, retrain.request)
     return retrain
+
+
+def _has_published_time(draft: StateDraft, request: TrainingRequest) -> bool:
+    """Return whether a retrain with other settings has published the same snapshot."""
+    return any(
+        other.target == (request.model, True)
+        and other.request.snapshot == request.snapshot
+        and (attempt := other.converged_attempt) is not None
+        and attempt.state is RetrainState.PUBLISHED
+        for other in draft.state.retrains.values()
+    )
 
 
 def _may_have_wrong_time(failed: Retrain) -> bool:

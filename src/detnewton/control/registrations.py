@@ -53,7 +53,7 @@ def register_shards(draft: StateDraft, command: RegisterShards) -> None:
 
 
 def record_trained_files(draft: StateDraft, retrain: Retrain) -> None:
-    """Give the files of a converged attempt its time, also if they have replaced those of its first listing."""
+    """Give the files of a published attempt its time, also if they have replaced those of its first listing."""
     request, stored = retrain.request, draft.state.registrations
     snapshot, own = request.snapshot, _find_stored(stored, request.snapshot)
     if (
@@ -65,6 +65,15 @@ def record_trained_files(draft: StateDraft, retrain: Retrain) -> None:
     ):
         main = stored[snapshot.name]
         cycles = _add_cycle(main.cycles, request.model, snapshot.time, own.value, is_trained=True)
+        draft.update_cluster(registrations=stored | {snapshot.name: replace(main, cycles=cycles)})
+
+
+def release_untrained_files(draft: StateDraft, retrain: Retrain) -> None:
+    """Let a later time take the files of a request that has ended without a publication."""
+    snapshot, stored = retrain.request.snapshot, draft.state.registrations
+    if (main := stored.get(snapshot.name)) and main.cycles:
+        owner = retrain.request.model, snapshot.time
+        cycles = {shard: [x for x in items if (x.model, x.time) != owner] for shard, items in main.cycles.items()}
         draft.update_cluster(registrations=stored | {snapshot.name: replace(main, cycles=cycles)})
 
 
@@ -97,16 +106,11 @@ def build_context(
         for snapshot in snapshots[retrain.allows_older :]
         if snapshot.time and _is_recurring(snapshot, pattern) and (stored := state.registrations.get(snapshot.name))
     }
-    queue_positions: dict[str, int] = {}
-    for other in sorted([retrain, *state.list_unfinished()], key=lambda item: -item.attempt.queue_position):
-        if files := other.attempt.files:
-            names = other.request.snapshot.name, *files.window_keys
-            queue_positions |= dict.fromkeys(names, other.attempt.queue_position)
     return RegistrationContext(
         request_revision=retrain.request_revision,
         cancelled_revision=retrain.cancelled_revision,
         is_operator_request=retrain.attempt.origin is Origin.REQUEST,
-        queue_positions=queue_positions,
+        queue_position=retrain.attempt.queue_position,
         other_cycle_keys=other_cycle_keys,
         trusts_unverified_copies=trusts_unverified_copies,
     )

@@ -27,6 +27,9 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     """The paths of `fingerprints` that the listing of `listing_digest` lacks, sorted."""
     may_have_moved_rows: bool = False
     """Another shard has registered new files, which may have the rows of `lost_paths`."""
+    released_fingerprints: dict[str, str] = {}
+    released_revision: int = 0
+    """The lost files that a request has given up, and its revision. They stay lost for the retrains that precede it."""
 
 
 class SnapshotRegistration(msgspec.Struct, frozen=True):
@@ -47,12 +50,17 @@ class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     """`request_revision` and `cancelled_revision` are the retrain's."""
     is_operator_request: bool = False
     """False for a schedule, a probe and a follow-up, none of which removes lost files from a shard."""
-    queue_positions: Mapping[str, int] = {}
-    """By snapshot: that of the earliest unfinished retrain on it. A registration since then keeps its lost files."""
+    queue_position: int | None = None
+    """The attempt's. Unlike `request_revision`, it does not rise if the request is repeated during the attempt."""
     other_cycle_keys: Mapping[str, Mapping[str, frozenset[str]]] = {}
     """By snapshot and shard: the `file_keys` that were registered for other logical times of a recurring name."""
     trusts_unverified_copies: bool = False
     """`snapshots.trust_unverified_copies`"""
+
+    @property
+    def first_revision(self) -> int:
+        """That of the request which has started the attempt, or the attempt that a follow-up repeats."""
+        return min(self.request_revision, self.queue_position or self.request_revision)
 
 
 def needs_registration(shard: ShardExpectation) -> bool:

@@ -33,7 +33,8 @@ class ShardRegistry:
         if stored is None or stored.catalog_digest != catalog.digest:
             stored = SnapshotRegistration(catalog.snapshot, catalog.digest, {})
         self.context = context
-        self.registrations = stored.shards | stored.unconfirmed_shards
+        shards = stored.shards | stored.unconfirmed_shards
+        self.registrations = {name: _apply_release(item, context.first_revision) for name, item in shards.items()}
         """By shard: the latest one, whether or not it defines the shard's files."""
         self.change_count = 0
         self.awaited_shards: set[str] = set()
@@ -83,8 +84,14 @@ class ShardRegistry:
             if not (old and lost_paths and keys.issubset(old.file_keys)):
                 self._replaced_shards.add(shard)
             return
-        if old and lost_paths:
-            lost_paths = self._select_lost_paths(shard, lost_paths, listing, has_standby_copy) if files else lost_paths
+        released = old.released_fingerprints if old and not has_new_content else {}
+        released = {path: fingerprint for path, fingerprint in released.items() if path not in fingerprints}
+        released_revision = old.released_revision if old and released else 0
+        if old and lost_paths and files:
+            lost_paths = self._select_unmoved_paths(shard, lost_paths)
+            if self._releases_paths(shard, lost_paths, listing, has_standby_copy):
+                released |= {path: expected[path] for path in lost_paths}
+                lost_paths, released_revision = set(), self.context.first_revision
         new = replace(
             listing,
             fingerprints=dict(sorted((fingerprints | {path: expected[path] for path in lost_paths}).items())),
@@ -92,6 +99,8 @@ class ShardRegistry:
             file_keys=tuple(sorted(keys.union(old.file_keys if old and lost_paths else ()))),
             lost_paths=tuple(sorted(lost_paths)),
             may_have_moved_rows=bool(old and lost_paths and old.may_have_moved_rows),
+            released_fingerprints=released,
+            released_revision=released_revision,
         )
         # The rows of an unconfirmed shard may have been in another one meanwhile, even if they have returned.
         is_changed = expected != new.fingerprints or not (is_same_listing or self._is_confirmed(shard))
@@ -145,11 +154,7 @@ class ShardRegistry:
         )
         self.awaited_shards = self.registrations.keys() - self.expired_shards - self._unlisted_shards
 
-    def _select_lost_paths(
-        self, shard: str, absent_paths: set[str], listing: ShardRegistration, has_standby_copy: StandbyQuery
-    ) -> set[str]:
-        """Return the `absent_paths` that stay registered: those that have neither moved nor been given up."""
-        old, context = self.registrations[shard], self.context
+    def _select_unmoved_paths(self, shard: str, absent_paths: set[str]) -> set[str]:
         moved_fingerprints = {
             fingerprint
             for name, item in self.registrations.items()
@@ -157,17 +162,39 @@ class ShardRegistry:
             for path, fingerprint in item.fingerprints.items()
             if path not in item.lost_paths
         }
-        paths = {path for path in absent_paths if old.fingerprints[path] not in moved_fingerprints}
+        return {path for path in absent_paths if self.registrations[shard].fingerprints[path] not in moved_fingerprints}
+
+    def _releases_paths(
+        self, shard: str, lost_paths: set[str], listing: ShardRegistration, has_standby_copy: StandbyQuery
+    ) -> bool:
+        """Return whether the attempt's request gives up `lost_paths`."""
+        old, context = self.registrations[shard], self.context
         is_undecided = self.undecided_losses.pop(shard, None) == listing.listing_digest
-        queue_position = context.queue_positions.get(self._catalog.snapshot, context.request_revision)
-        is_first_listing = old.confirmed_revision < min(queue_position, context.request_revision)
-        if not (paths and context.is_operator_request and (is_first_listing or is_undecided)):
-            return paths
-        if context.cancelled_revision > old.confirmed_revision and paths.issubset(old.lost_paths):
-            return set()
-        if (has_copy := has_standby_copy(paths)) is None:
+        is_first_listing = old.confirmed_revision < context.first_revision
+        if not (lost_paths and context.is_operator_request and (is_first_listing or is_undecided)):
+            return False
+        if context.cancelled_revision > old.confirmed_revision and lost_paths.issubset(old.lost_paths):
+            return True
+        if (has_copy := has_standby_copy(lost_paths)) is None:
             self.undecided_losses[shard] = listing.listing_digest
-        return set() if has_copy is False else paths
+        return has_copy is False
+
+
+def _apply_release(item: ShardRegistration, first_revision: int) -> ShardRegistration:
+    """Return `item` with its released files as lost ones if their release came after `first_revision`, or without."""
+    if not (released := item.released_fingerprints):
+        return item
+    if item.released_revision > first_revision:
+        fingerprints, lost_paths = item.fingerprints | released, {*item.lost_paths, *released}
+    else:
+        fingerprints = {path: value for path, value in item.fingerprints.items() if path not in released}
+        lost_paths = set(item.lost_paths) - released.keys()
+    return replace(
+        item,
+        fingerprints=dict(sorted(fingerprints.items())),
+        lost_paths=tuple(sorted(lost_paths)),
+        may_have_moved_rows=bool(lost_paths),
+    )
 
 
 def _may_match(file: FileEntry, fingerprint: str, expected: dict[str, str]) -> bool:
