@@ -980,9 +980,22 @@ class SplitPipeline:
                 load.retention.close()  # The remaining memory may hold only the chunk.
             return True
 
+        def admit_oversized_chunk() -> bool:
+            """Once no work holds memory, a wait cannot help a chunk that exceeds the limit by itself."""
+            owner, byte_count = load.get_owner(), row_bytes + buffer_bytes
+            if not row_bytes or load.parser_byte_count + byte_count <= self._cache.memory_limit or owner.needs_memory:
+                return False
+            if not self._is_deadlocked() or any(item.is_pinned for item in self._allocations.values()):
+                return False
+            self._cache.evict_to_fit(byte_count)
+            logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+            return True
+
         load.needs_memory, deadlock_time = True, 0.0
         self._condition.notify_all()
-        while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
+        while not self._condition.wait_for(
+            lambda: evict_to_fit() or admit_oversized_chunk(), _DEADLOCK_TIMEOUT_SECONDS
+        ):
             # A pinned retrain may not know that memory is full, because its own loads wait behind this one.
             owner = load.get_owner()
             if not self._is_deadlocked() or self._wait_for_pinned(owner.allocation) or owner.needs_memory:
