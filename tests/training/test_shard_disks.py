@@ -217,9 +217,8 @@ def test_lost_files_stay_lost_for_the_retrains_before_the_request_that_gives_the
     cluster.request = request
     writer.final_files |= lost_files
     if lost_count == 1:
-        run_follow_up(cluster)
-    else:
-        cluster.run_attempt(timeout=60)
+        cluster.execute_command(commands.StartFollowUp(cluster.retrain.id))
+    cluster.run_attempt(timeout=60)
     assert cluster.retrain.attempt.shard_errors if lost_count == 1 else not cluster.retrain.is_finished
 
 
