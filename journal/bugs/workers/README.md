@@ -54,6 +54,8 @@
 - [Data that returned after a partial follow-up was never trained on](second-return-starts-no-follow-up.md)
 - [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
 - [A standby's stale copy was trained on while the primary was still listing its disk](slow-listing-lets-stale-standby-train.md)
+- [A worker kept a slow relay beside a healthy one](slow-relay-is-never-bypassed.md)
+- [One site's slow uploads stopped another site's model](slow-site-fills-receive-budget.md)
 - [Slow uploads were taken for stalls and repeated](slow-uploads-are-repeated-as-stalls.md)
 - [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
