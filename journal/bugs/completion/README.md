@@ -1,11 +1,21 @@
 # Bugs: complete snapshots and markers
 
+- [A killed job's staging directory blocks an hour whose rerun has committed](abandoned-staging-blocks-hour.md)
 - [On Azure, a fast local clock hides a rewrite within one second](azure-version-depends-on-local-clock.md)
 - [`snapshots.completion` stands for `label_marker`, so a model trains on incomplete labels](commit-stands-for-label-marker.md)
 - [`snapshots.completion` accepts a half-written hour while its job is visible](completion-accepts-half-written-hour.md)
+- [An empty `_temporary` removes finished hours from a window](empty-temporary-shrinks-window.md)
+- [Files that only a failed request has listed cannot be trained at a later time](failed-request-spends-files.md)
+- [`_impala_insert_staging` in the table's root is ignored](impala-staging-in-root-is-ignored.md)
 - [Without a root, `label_marker` is accepted and ignored](label-marker-is-ignored-without-a-root.md)
 - [A late partition that `where` cannot match blocks the model](late-partition-blocks-another-countrys-model.md)
+- [`latest` never publishes if a due time falls between two sites' rewrites](latest-starves-between-sites.md)
+- [`manifest --write` declares a half-written hour complete](manifest-completes-half-written-hour.md)
 - [`manifest --write` declares a snapshot complete that is still in staging](manifest-completes-snapshot-in-staging.md)
+- [`manifest` refuses a leftover `_temporary` beside a custom marker](manifest-ignores-custom-marker.md)
+- [The previous cycle's `_SUCCESS` completes a recurring name after its first new file](previous-marker-completes-recurring-name.md)
 - [Under a recurring name, the first site to finish publishes with the other sites' old files](recurring-name-takes-old-files-of-a-late-site.md)
 - [On a table, the schedule of a model with `label_marker` never publishes](table-schedule-ignores-label-marker.md)
+- [A window of a whole cycle records the next period's files as the previous cycle's](window-claims-files-of-next-period.md)
 - [With recurring names, a window takes the previous day's files of a missed hour](window-takes-files-of-previous-cycle.md)
+- [A sibling `dt=0000-00-00` fails every window](zero-date-refuses-window.md)

@@ -65,6 +65,7 @@
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
 - [Replicas whose first certificate came from a rotation could start an empty history](rotation-issues-certificate-without-predecessors.md)
 - [The stored state of a disk from before a restore replaced the current one](schedule-copy-of-other-history-wins.md)
+- [A slow peer blocked the download from a fast one](slow-peer-blocks-download.md)
 - [On a replica link below 1 MiB/s, an id model's upload ended every term](slow-replica-link-ends-every-term.md)
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)

@@ -7,12 +7,15 @@
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
 - [A window skipped a dated snapshot that had a declared time](declared-time-drops-window-snapshot.md)
 - [Decoded bytes were not compared if the task had no block list](decoded-bytes-are-not-compared-without-blocks.md)
+- [A delayed retrain took the next period's files](delayed-retrain-takes-next-cycle.md)
 - [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
 - [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
 - [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
 - [Two equal stale copies were trained on](equal-stale-copies.md)
+- [A failed request kept its files from a later logical time](failed-request-blocks-next-time.md)
 - [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
 - [Files that an outdated manifest lacked were dropped](file-outside-manifest-is-dropped.md)
+- [A follow-up declared a partial model complete](follow-up-completes-partial-model.md)
 - [A follow-up declared full coverage without the rows that a disk had lost](follow-up-declares-lost-rows-complete.md)
 - [One hour with a cross-site copy disabled a site's checks in later hours](former-copy-holder-disables-site-checks.md)
 - [A growing copy of a 1% shard restarted the retrain](growing-copy-restarts-retrain.md)
@@ -25,6 +28,7 @@
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
 - [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
 - [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
+- [Another logical time erased a delayed retrain's registration](other-time-erases-registration.md)
 - [A pool trained on a sole stale copy](pool-trains-on-sole-stale-copy.md)
 - [A second model trained on a corrupt copy through an unverified preload](preloaded-columns-skip-verification.md)
 - [Without a root, a recurring name published the previous cycle's files](recurring-name-republishes-old-files.md)
@@ -54,3 +58,5 @@
 - [A throttled listing undid a revert](throttled-listing-with-manifest-undoes-revert.md)
 - [`train` ignored the manifest](train-ignores-manifest.md)
 - [A truncated copy set the coverage's denominator](truncated-copy-sets-coverage-denominator.md)
+- [Two delayed models kept each other from giving up a file](two-models-keep-lost-file.md)
+- [A window assigned the next cycle's files to the last one](window-blocks-next-cycle.md)

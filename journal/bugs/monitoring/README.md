@@ -6,6 +6,7 @@
 - [An automatic follow-up hides the failure of a request with another weight column](follow-up-hides-failure-with-other-weight.md)
 - [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
 - [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
+- [A replica with a full disk reported a lost coefficient file](full-replica-reports-false-loss.md)
 - [A later request hid a late retrain](later-request-hides-late-retrain.md)
 - [A mistyped column marked every worker as failed](missing-column-fails-workers.md)
 - [A revert reset the client's model age](model-age-is-reset-by-revert.md)

@@ -42,6 +42,7 @@
 - [`train` refused one file of a Delta table as no partition](file-of-a-table-is-refused-as-a-partition.md)
 - [One row with a future time completed a partial hour](future-row-completes-a-partial-hour.md)
 - [A GCS object with `Content-Encoding: gzip` was cut at its compressed size](gcs-content-encoding-cuts-an-object.md)
+- [An error document with status 200 ended a GCS listing](gcs-error-document-ends-listing.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [`where` compared the key of Iceberg's `hour` transform as text](iceberg-hour-key-is-compared-as-text.md)
 - [An Iceberg key mixed the values of two transforms](iceberg-key-mixes-two-transforms.md)
@@ -55,6 +56,7 @@
 - [A condition on a letter was refused](letter-condition-is-refused.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
+- [A decimal partition key beyond int64 was compared as text](long-decimal-key-is-compared-as-text.md)
 - [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
@@ -65,6 +67,7 @@
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
 - [A marker in a table's directory `hour=9` was not found](partition-marker-is-not-found-below-hour-10.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
+- [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
 - [After a Delta table was restored, the leader kept the withdrawn commit's files](restored-delta-table-keeps-withdrawn-files.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
@@ -94,4 +97,5 @@
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
 - [`where` refused a table's file that predates one of its columns](where-refuses-a-file-before-its-column.md)
 - [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
+- [A window omitted the repeated hour of daylight saving time](window-omits-the-repeated-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)

@@ -104,6 +104,7 @@
 - [Late labels in older hours removed them from an id model's window](rewritten-hours-leave-id-window.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
+- [`served_evaluation.row_count` omitted a file whose weights are all 0](served-row-count-omits-zero-weight-file.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)

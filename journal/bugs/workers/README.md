@@ -30,6 +30,7 @@
 - [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
 - [100 concurrent models beyond memory hardly advance (open)](many-models-beyond-memory-hardly-advance.md)
 - [A healthy snapshot failed as having no clicks while the only shard with clicks was down](only-click-shard-down.md)
+- [Each chunk above the memory limit waited 1 s](oversized-chunk-waits-for-timeout.md)
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
 - [A delayed inventory replaced a newer one](overtaken-inventory-hides-files.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
