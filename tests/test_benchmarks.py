@@ -21,6 +21,7 @@ ARGUMENTS = {
     "catalog_listing": "--files 5 --window 2",
     "combine": "--workers 8 --features 5 --rows 2000",
     "commands": "--workers 1 --repeats 1",
+    "common_jobs": "--directory {directory}/data --rows 8000 --features 3 --workers 2 --repeats 1",
     "consecutive_hours": "--workers 4 --hours 1",
     "consensus_failover": "--trials 1 --fault kill --role leader",
     "consensus_growth": "--seconds 1",
