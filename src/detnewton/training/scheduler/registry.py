@@ -10,17 +10,22 @@ from collections.abc import Callable, Set
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
     RegistrationContext,
     ShardRegistration,
     SnapshotRegistration,
-    compute_file_key,
 )
 from detnewton.formats.splits import FileEntry
 
 StandbyQuery = Callable[[Set[str]], bool | None]
 """Returns whether a connected standby has one of the paths, or None while a standby's listing is outstanding."""
+
+
+def compute_file_key(file: FileEntry) -> str:
+    """Return a short digest of the file's version. Unlike a listing's digest, it survives a change of permissions."""
+    return compute_digest(encode_value((file.path, file.byte_count, file.version)))[:12]
 
 
 class ShardRegistry:
@@ -154,7 +159,8 @@ class ShardRegistry:
         }
         paths = {path for path in absent_paths if old.fingerprints[path] not in moved_fingerprints}
         is_undecided = self.undecided_losses.pop(shard, None) == listing.listing_digest
-        is_first_listing = old.confirmed_revision < context.request_revision
+        queue_position = context.queue_positions.get(self._catalog.snapshot, context.request_revision)
+        is_first_listing = old.confirmed_revision < min(queue_position, context.request_revision)
         if not (paths and context.is_operator_request and (is_first_listing or is_undecided)):
             return paths
         if context.cancelled_revision > old.confirmed_revision and paths.issubset(old.lost_paths):
