@@ -58,6 +58,7 @@ ARGUMENTS = {
     "penalty_sweep": "--rows 8000 --features 3 --workers 1 --repeats 1 --l2 0.01",
     "pool_capacity": "--cases stream --rows 40000 --repeats 1",
     "predict": "--rows 8000 --features 3",
+    "retrain_phases": "--workers 2 --rows 20000 --features 3 --pause-seconds 0",
     "rivals": "--plot {directory}/plot.png --cases regional --curvatures auto --shards 1",
     "rounds": "small --shards 10 --seeds 1 --warm-hours 1 --processes 1",
     "routine_changes": "--events freeze_follower",
