@@ -9,6 +9,7 @@ import contextlib
 import json
 import multiprocessing
 import os
+import re
 import tempfile
 import threading
 import time
@@ -104,11 +105,19 @@ def sample_states(pids):
 
 
 def format_shares(events, samples, start_time, end_time):
-    """Return the percentages of the workers' time in the states R, D and S, and of sending, which overlaps them."""
-    states = [state for items in samples.values() for at, state in items if start_time <= at <= end_time]
+    """Return the percentages of the workers' time in each state, and of sending, which overlaps them.
+
+    A sleeping worker is in state S if it has not answered its request, and in state I (idle) if it awaits the next.
+    """
+    states = []
+    for name, items in samples.items():
+        messages = [event for event in events[name] if event[0] != "send"]
+        for at, state in (item for item in items if start_time <= item[0] <= end_time):
+            last_kind = next((event[0] for event in reversed(messages) if event[1] <= at), None)
+            states.append("I" if state == "S" and last_kind != "request" else state)
     sends = (e[3] for items in events.values() for e in items if e[0] == "send" and start_time <= e[1] <= end_time)
-    shares = "/".join(f"{100 * states.count(state) / max(len(states), 1):.0f}" for state in "RDS")
-    return f"R/D/S {shares} send {100 * sum(sends) / len(events) / max(end_time - start_time, 1e-3):.2f}"
+    shares = "/".join(f"{100 * states.count(state) / max(len(states), 1):.0f}" for state in "RDSI")
+    return f"RDSI {shares} send {100 * sum(sends) / len(events) / max(end_time - start_time, 1e-3):.2f}"
 
 
 def print_phases(events, samples, rounds, start_time):
@@ -131,7 +140,7 @@ def print_phases(events, samples, rounds, start_time):
         text, next_start = format_phase(answers, phase_start)
         last = max(answers, key=lambda name: answers[name][1])
         cpu_seconds = {name: answers[name][2] - requests[name][2] for name in answers}
-        byte_counts = rounds[0].read_byte_counts
+        byte_counts = {re.search(r"w\d+", name)[0]: count for name, count in rounds[0].read_byte_counts.items()}
         request_time = np.median([event[1] for event in requests.values()])
         print(
             f" {summary.kind[0]}{summary.round_number} from {request_time - start_time:.2f} {text}",
