@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from fractions import Fraction
 from functools import cached_property, partial
 from typing import Any
@@ -106,6 +107,8 @@ class _FilterColumn:
     def __init__(self, name: str, column: pa.ChunkedArray, span: RowSpan) -> None:
         self._name, self._column, self._span = name, column, span
         self._type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+        if pa.types.is_floating(self._type) and fold_name(name) in span.promoted_float_names:
+            self._type = pa.float64()
         self._is_time = pa.types.is_date(self._type) or pa.types.is_timestamp(self._type)
         predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
         self._is_number = any(predicate(self._type) for predicate in predicates)
@@ -196,6 +199,8 @@ class _FilterColumn:
         cell_values = list(self._decode_texts(values) if self._type in TEXT_TYPES else values)
         if fold_name(self._name) in self._span.temporal_names:
             return [value and convert_to_datetime(value) for value in cell_values], indices
+        if fold_name(self._name) in self._span.decimal_names:
+            return [value and Decimal(value) for value in cell_values], indices
         return cell_values, indices
 
     def _decode_texts(self, values: Iterable[bytes | None]) -> Iterator[str | None]:
