@@ -5,6 +5,8 @@
 - [The queue and backups on 800 machines](eight-hundred-machines.md)
 - [Release 0.5.0 on 864 workers, and under power losses](full-size-0.5.md)
 - [Installations and upgrades of release 0.5.0](release-check-0.5.md)
+- [The cost of the bug fixes after release 0.5.0](cost-of-fixes-after-0.5.0.md)
+- [Where the time of a retrain goes](where-the-time-goes.md)
 - [Which of the optimizer's rules save rounds](optimizer-ablation.md)
 - [`train` against its roofline](train-roofline.md)
 - [The baseline commit](baseline.md)

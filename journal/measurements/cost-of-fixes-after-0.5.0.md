@@ -1,0 +1,51 @@
+# The cost of the bug fixes after release 0.5.0
+
+With several workers, no median was more than 14% slower than in the release. One worker with 32 threads was up to 22% slower in a noisy series,
+and 2% slower when its retrains were repeated on a quiet host. Fixes after the commits below were not measured.
+
+Each series ran on a new KVM guest with 32 vCPUs (AMD EPYC, family 25, model 1) and 128 GB, which ran nothing else. The release, `3fc2f09b`, and the newer commit
+alternated three times, the release first, with the same files in the page cache. All runs are listed in order, in seconds.
+
+```sh
+make setup   # in each checkout; then, in each in turn:
+PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/benchmarks/common_jobs.py --directory /var/tmp/common-jobs
+```
+
+`train` and each hour have 2M x 400 in 16 files, and are timed as the whole command and from submission to publication. The pools have 3 replicas.
+Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
+but all 12 runs took 17 rounds to an objective of 0.0531005519.
+
+## All jobs, at `1c34e69c`
+
+Other guests of the host took processor time. The vCPUs waited for 1, 48 and 1 s in all during the release's runs, and 41, 11 and 1 s during the others.
+Only the third pair was quiet on both sides.
+
+| Job | Release | `1c34e69c` | Medians | Ratio | Ratio in the third pair |
+|---|---|---|---|---|---|
+| `train`, twice in each run | 3.59, 2.76; 3.58, 3.59; 2.88, 2.92 | 3.69, 3.33; 3.06, 3.17; 2.74, 2.79 | 3.25, 3.12 | 0.96 | 0.95 |
+| `train --workers 1`, likewise | 5.16, 5.14; 7.21, 6.80; 5.79, 5.19 | 6.50, 6.30; 7.02, 7.41; 5.36, 5.29 | 5.49, 6.40 | 1.17 | 0.97 |
+| `train --ids` | 7.18; 8.21; 6.18 | 7.74; 8.63; 7.22 | 7.18, 7.74 | 1.08 | 1.17 |
+| `train --ids --workers 1` | 6.88; 8.24; 6.41 | 7.40; 8.95; 6.98 | 6.88, 7.40 | 1.08 | 1.09 |
+| A pool of 8, the cold hour | 3.27; 2.80; 1.98 | 2.51; 2.79; 2.33 | 2.80, 2.51 | 0.90 | 1.18 |
+| A pool of 8, two warm hours | 1.35, 1.25; 1.68, 1.65; 1.21, 1.28 | 1.49, 2.07; 1.52, 1.58; 1.33, 1.31 | 1.31, 1.50 | 1.14 | 1.06 |
+| A pool of 1 with 32 threads, the cold hour | 9.29; 10.39; 8.04 | 12.27; 10.07; 8.70 | 9.29, 10.07 | 1.08 | 1.08 |
+| A pool of 1, two warm hours | 6.03, 5.54; 5.73, 5.24; 4.82, 4.90 | 8.42, 8.57; 6.46, 6.64; 5.32, 5.52 | 5.39, 6.55 | 1.22 | 1.12 |
+
+## One worker with 32 threads, at `936306c3`
+
+Workers now call `mallopt(M_ARENA_MAX, 1)`, which could make threads contend for the heap. This series ran only `measure_retrains(directory, [1])` of the same
+program, and also with the call of `limit_heap_arenas` deleted from `nodes/worker/process.py`. The vCPUs waited for less than 0.4 s in each run.
+
+| Version | The cold hour | Median | Two warm hours | Median |
+|---|---|---|---|---|
+| Release | 8.88; 8.99; 9.26 | 8.99 | 5.35, 5.27; 5.21, 5.41; 5.36, 5.51 | 5.36 |
+| `936306c3` | 8.51; 9.13; 8.81 | 8.81 | 5.48, 5.26; 5.25, 5.65; 5.50, 5.55 | 5.49 |
+| The same without `mallopt` | 8.91; 8.64; 9.33 | 8.91 | 5.20, 5.59; 5.29, 5.45; 5.56, 5.52 | 5.48 |
+
+The call has no measurable cost here. The slowdown of this pool in the first series did not recur, so it is inferred to have been the host's.
+
+## 1,000 workers, at `936306c3`
+
+`python -m benchmarks.consecutive_hours --workers 1000 --hours 2 --seed 1` ran once, with 100 features, and not on the release. The cold hour took 9.11 s, and the
+warm ones 3.64 and 3.73 s. Each model had all rows, and the independent gaps were 2e-11, 4e-12 and 5e-12. The logs had 136 rejected messages, and 8 cases
+of a relay that disconnected its 250 workers because it did not reach the leader. Their times and causes were not examined.
