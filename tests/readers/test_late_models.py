@@ -5,7 +5,7 @@ import gc
 import pytest
 
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.readers.test_shared_reads import (
+from tests.readers.shared_scans import (
     MODELS,
     check_results,
     create_pipeline,

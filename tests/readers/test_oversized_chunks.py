@@ -6,7 +6,7 @@ import pytest
 
 from detnewton.cache import pipeline as pipeline_module
 from detnewton.cache.pipeline import SplitPipeline
-from tests.readers.test_memory_budget import allocate_window, scan_window, write_hour
+from tests.readers.id_windows import allocate_window, scan_window, write_hour
 
 
 @pytest.mark.parametrize("slot", ["dense", "all-ids"])

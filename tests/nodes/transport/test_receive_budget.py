@@ -11,7 +11,7 @@ from detnewton.training.retrain.messages import Submission
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
-from tests.nodes.transport.test_slow_transfers import build_hessian
+from tests.nodes.transport.upload_paths import build_hessian
 
 
 @pytest.mark.parametrize("seed", range(5))

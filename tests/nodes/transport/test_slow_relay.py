@@ -11,7 +11,7 @@ from detnewton.training.scheduler.messages import Inventory
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
-from tests.nodes.transport.test_slow_transfers import build_hessian
+from tests.nodes.transport.upload_paths import build_hessian
 
 DIMENSION = 1100
 """Its Hessian has 4.8 MB, which takes over 100 s at `SLOW_BYTES_PER_SECOND`."""

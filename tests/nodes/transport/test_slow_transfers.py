@@ -4,25 +4,20 @@ import asyncio
 import random
 import time
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport import hub, negotiation
 from detnewton.nodes.transport.frames import AssignmentCleared
-from detnewton.optimizer.task import count_hessian_values
 from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import Inventory
 from testing.waiting import wait_until_async
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
+from tests.nodes.transport.upload_paths import build_hessian
 
 TOPOLOGIES = ["direct", "behind_relay", "before_relay"]
-
-
-def build_hessian(dimension):
-    return np.ones(count_hessian_values(dimension))
 
 
 async def start_upload_path(network, topology, bytes_per_second, dimension):
