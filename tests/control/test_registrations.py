@@ -147,6 +147,15 @@ def test_later_time_may_take_the_files_of_a_failed_request():
     assert not get_other_cycle_keys(state, TOMORROW)
 
 
+def test_files_of_a_superseded_request_keep_their_time():
+    state, files = ClusterState(), FileSet(snapshot_key="a", digest="a")
+    for snapshot in TODAY, TOMORROW:
+        request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings())
+        state = apply_command(state, SubmitRetrain(request, files), CONFIG, 0.0)
+        state = register_files(state, TODAY.name, time=TODAY.time, file_keys=("key",)) if snapshot is TODAY else state
+    assert len(state.list_unfinished()) == 1 and get_other_cycle_keys(state, TOMORROW) == {"key"}
+
+
 def test_registration_of_release_0_5_identifies_its_cycle_by_its_listing():
     shards = {"s": ["s", "listing", {"s/0": "1:a"}]}
     fields = [{"snapshot": TODAY.name, "catalog_digest": "catalog", "shards": shards}, TODAY.time, 1]

@@ -166,6 +166,11 @@ def test_gcs_directory_is_listed_again_after_an_error_document(faulty_api, fault
     assert not statuses
 
 
+def test_gcs_listing_may_end_with_a_hidden_name_that_has_two_slashes():
+    with serve_gcs_listings(["hour/a.csv", "hour/z/_logs//a.txt"], lambda api, start: None) as uri:
+        assert [file.path for file in find_files(uri)] == ["clicks/hour/a.csv"]
+
+
 def test_gcs_directory_that_keeps_growing_is_listed():
     names = ["hour/000.csv"]
     with serve_gcs_listings(

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import uuid
 
 import pytest
 
@@ -130,6 +131,14 @@ def test_staged_file_counts_until_a_later_run_commits_its_task(root, completion,
     create_file(root, f"{NEWEST}/{format_part_name(0, job=2)}", 200)
     create_file(root, "_SUCCESS", 300)
     assert find_scheduled_name(config) == (NEWEST if is_complete else OLDER)
+
+
+@pytest.mark.parametrize("name_format", ["part-{}.parquet", "{}-0.parquet", "part-{}-0.parquet"])
+def test_committed_file_replaces_no_staged_one_whose_uuid_identifies_its_task(root, name_format):
+    staged_name, committed_name = (name_format.format(uuid.UUID(int=number)) for number in (1, 2))
+    create_file(root, f"_temporary/0/task_1/{NEWEST}/{staged_name}", 150)
+    create_file(root, f"{NEWEST}/{committed_name}", 200)
+    assert find_scheduled_name(SnapshotSettings(root=str(root), completion="job-commit")) == OLDER
 
 
 def test_job_commit_waits_for_files_that_impala_stages_in_the_root(root):

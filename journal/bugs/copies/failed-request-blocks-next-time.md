@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing the fixes of shard registr
 
 **Cause.** The files kept the time of the first registration, although no model had them.
 
-**Fix.** A request that ends without a publication gives up its files' time, as with a root. A schedule's retrain does not.
+**Fix.** A request that ends without a publication gives up its files' time, as with a root. A schedule's retrain does not, nor does [a superseded one](superseded-request-mixes-cycles.md).
 
 **Test.** `test_later_time_may_take_the_files_of_a_failed_request` in `tests/control/test_registrations.py`.
 

@@ -45,7 +45,8 @@ def finish_attempt(
         _record_served_evaluation(draft, retrain)
         if outcome.state is not RetrainState.PUBLISHED and retrain.result is None:
             release_files(draft, retrain)
-            if retrain.attempt.origin is Origin.REQUEST and not _has_published_time(draft, retrain.request):
+            is_requested = retrain.attempt.origin is Origin.REQUEST and interruption is not Interruption.SUPERSEDED
+            if is_requested and not _has_published_time(draft, retrain.request):
                 release_untrained_files(draft, retrain)
         if outcome.state is RetrainState.FAILED and retrain.result is None and _may_have_wrong_time(retrain):
             _discard_time(draft, retrain.request)

@@ -15,8 +15,10 @@ _HADOOP_STAGING_NAME = "_temporary"
 _MARKER_NAME = re.compile(r"_(labels_|job_)?(done|ready|success|final|finished|completed?)", re.IGNORECASE)
 _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
 """As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
-_RUN_SPECIFIC_TEXT = re.compile(r"^(\.|_tmp\.)+|\.crc$|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
-"""A job's UUID, and the affixes of a checksum file or an unfinished file."""
+_TEMPORARY_AFFIXES = re.compile(r"^(\.|_tmp\.)+|\.crc$")
+"""Of a checksum file or an unfinished file."""
+_SPARK_TASK_PREFIX = re.compile(r"^(part-(?:[rm]-)?[0-9]{5,})-[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+"""A task's number and its job's UUID. In other writers' names, the UUID may be all that identifies the task."""
 
 
 class CommittedFiles:
@@ -96,7 +98,8 @@ def describe_numbered_files(snapshot: str, paths: Iterable[str]) -> str | None:
 
 def _normalize_path(path: str) -> str:
     directory, _, name = path.rpartition("/")
-    return f"{directory}/{_RUN_SPECIFIC_TEXT.sub('', name)}"
+    name = _SPARK_TASK_PREFIX.sub(r"\1", _TEMPORARY_AFFIXES.sub("", name))
+    return f"{directory}/{name}"
 
 
 def _list_staging_names(store: FileStore, directory: str) -> list[str]:

@@ -41,6 +41,8 @@ class PrefixLister:
     def iterate_objects(self, path: str, offset: str) -> Iterator[str]:
         """Yield the paths of the non-empty objects below `path` that sort after `offset`. Both are relative to it."""
         prefix = path.partition("/")[2]
+        if "//" in offset:  # obstore can neither state nor list such a name.
+            return
         with _translate_errors():
             start_after = posixpath.join(prefix, offset) if offset else None
             for objects in self._store.list(prefix or None, offset=start_after, chunk_size=1):
