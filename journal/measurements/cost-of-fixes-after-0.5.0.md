@@ -1,7 +1,7 @@
 # The cost of the bug fixes after release 0.5.0
 
-With several workers, no median was more than 14% slower than in the release. One worker with 32 threads was up to 22% slower in a noisy series,
-and 2% slower when its retrains were repeated on a quiet host. Fixes after the commits below were not measured.
+At `40aaa414`, the newest commit that was measured, no job's median was more than 5% slower than in the release. An earlier series on a contended host
+had medians up to 22% slower, which two later series did not repeat. Three runs on these hosts cannot resolve a cost of a few percent.
 
 Each series ran on a new KVM guest with 32 vCPUs (AMD EPYC, family 25, model 1) and 128 GB, which ran nothing else. The release, `3fc2f09b`, and the newer commit
 alternated three times, the release first, with the same files in the page cache. All runs are listed in order, in seconds.
@@ -13,7 +13,21 @@ PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/bench
 
 `train` and each hour have 2M x 400 in 16 files, and are timed as the whole command and from submission to publication. The pools have 3 replicas.
 Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
-but all 12 runs took 17 rounds to an objective of 0.0531005519.
+but all 24 runs took 17 rounds to an objective of 0.0531005519.
+
+## The newest commit, `40aaa414`
+
+This series had the options `--workers 8 --repeats 1`. Other guests of the host disturbed the first pair, whose vCPUs waited for 77 and 42 s in all.
+In the other runs they waited for about 2 s or less.
+
+| Job | Release | `40aaa414` | Medians | Ratio |
+|---|---|---|---|---|
+| `train` | 5.78; 2.92; 2.56 | 3.84; 2.65; 2.62 | 2.92, 2.65 | 0.91 |
+| `train --workers 1` | 5.94; 5.53; 5.53 | 7.35; 5.26; 5.51 | 5.53, 5.51 | 1.00 |
+| `train --ids` | 7.76; 6.89; 6.78 | 8.88; 6.51; 6.71 | 6.89, 6.71 | 0.97 |
+| `train --ids --workers 1` | 7.66; 6.92; 6.90 | 8.19; 6.69; 7.27 | 6.92, 7.27 | 1.05 |
+| A pool of 8, the cold hour | 3.23; 2.10; 2.21 | 3.84; 2.16; 2.28 | 2.21, 2.28 | 1.03 |
+| A pool of 8, two warm hours | 1.81, 1.78; 1.27, 1.23; 1.40, 1.22 | 1.44, 1.56; 1.29, 1.32; 1.38, 1.32 | 1.33, 1.35 | 1.01 |
 
 ## All jobs, at `1c34e69c`
 
