@@ -16,6 +16,7 @@
 - [The previous cycle's `_SUCCESS` completes a recurring name after its first new file](previous-marker-completes-recurring-name.md)
 - [Under a recurring name, the first site to finish publishes with the other sites' old files](recurring-name-takes-old-files-of-a-late-site.md)
 - [On a table, the schedule of a model with `label_marker` never publishes](table-schedule-ignores-label-marker.md)
+- [One committed file hid all staged files with UUID names](uuid-names-hide-staged-files.md)
 - [A window of a whole cycle records the next period's files as the previous cycle's](window-claims-files-of-next-period.md)
 - [With recurring names, a window takes the previous day's files of a missed hour](window-takes-files-of-previous-cycle.md)
 - [A sibling `dt=0000-00-00` fails every window](zero-date-refuses-window.md)

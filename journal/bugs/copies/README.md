@@ -54,6 +54,7 @@
 - [A stale copy whose files had other names passed the manifest](stale-copy-with-other-names-passes-manifest.md)
 - [A truncated file in the root overrode the manifest](stale-root-file-overrides-manifest.md)
 - [A standby supplied a shard's files from before a correction](standby-supplies-files-before-correction.md)
+- [A superseded request's files were mixed into the next time](superseded-request-mixes-cycles.md)
 - [A throttled listing was taken for an empty one](throttled-listing-with-manifest-omits-files.md)
 - [A throttled listing undid a revert](throttled-listing-with-manifest-undoes-revert.md)
 - [`train` ignored the manifest](train-ignores-manifest.md)

@@ -43,6 +43,7 @@
 - [One row with a future time completed a partial hour](future-row-completes-a-partial-hour.md)
 - [A GCS object with `Content-Encoding: gzip` was cut at its compressed size](gcs-content-encoding-cuts-an-object.md)
 - [An error document with status 200 ended a GCS listing](gcs-error-document-ends-listing.md)
+- [A hidden GCS object with two slashes in its name ended a listing with a traceback](gcs-name-with-two-slashes-crashes.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [`where` compared the key of Iceberg's `hour` transform as text](iceberg-hour-key-is-compared-as-text.md)
 - [An Iceberg key mixed the values of two transforms](iceberg-key-mixes-two-transforms.md)
