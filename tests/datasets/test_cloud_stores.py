@@ -19,6 +19,7 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores import locations
 from testing.commands import run_command
 from testing.emulators import run_azure_emulator, run_gcs_emulator
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
 
 
@@ -209,3 +210,13 @@ def test_azure_versions_do_not_depend_on_the_local_clock(monkeypatch, path):
             bucket.put_object("skewed/a.csv", b"a,label\n%d,0\n" % index)
             versions.add(find_files(bucket.format_uri(path))[0].version)
     assert len(versions) == 3
+
+
+@expect_known_issue("the check of a listing's end needs the XML API")
+def test_gcs_endpoint_without_the_xml_api_is_listed():
+    with serve_gcs_listings(["hour/a.csv"], lambda api, start: 501 if api == "xml" else None) as uri:
+        try:
+            result = [file.path for file in find_files(uri)]
+        except DataUnavailableError as error:
+            result = error
+    check_expectation(result == ["clicks/hour/a.csv"], result)

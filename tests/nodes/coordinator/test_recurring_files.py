@@ -10,6 +10,9 @@ from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
 from detnewton.formats.reports import RetrainState
+from testing.known_issues import check_expectation, expect_known_issue
+from testing.retrains import publish_retrain
+from testing.shards import build_columns, write_columns
 from tests.nodes.coordinator.simulated_leader import Case, SimulatedLeader, format_name
 
 SITES = "east", "west"
@@ -179,3 +182,35 @@ async def test_files_of_a_cycle_without_a_retrain_are_not_taken_for_the_next(pip
     await pipeline.publish_hours(5)
     pipeline.write_files(29)
     assert await pipeline.request_hour(53) == []
+
+
+@expect_known_issue("no listing shows every site unchanged, because one lacks its marker at each due time")
+async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_times(tmp_path):
+    pipeline = Pipeline(tmp_path, "latest")
+    pipeline.write_files(0)
+    assert await pipeline.is_published(0)
+    is_published = False
+    for hour, site in enumerate(SITES * 4, 1):
+        (tmp_path / site / "latest/_SUCCESS").unlink()
+        assert not await pipeline.is_published(hour)
+        pipeline.write_files(hour, sites=[site])
+        is_published |= bool(await pipeline.leader.publish_windows())
+    check_expectation(is_published, pipeline.leader.state.list_unfinished())
+
+
+@pytest.mark.parametrize(
+    "markers",
+    [(), pytest.param(("_SUCCESS",), marks=expect_known_issue("a marker is compared even if it is optional"))],
+)
+def test_unchanged_optional_marker_does_not_block_latest(start_cluster, tmp_path, markers):
+    write_columns(path := tmp_path / "data/latest/part.parquet", build_columns(seed=0))
+    for name in markers:
+        path.with_name(name).touch()
+    client = start_cluster(tmp_path / "data", "--workers=1", "--set=training.gate=false", replica_count=1).client
+    publish_retrain(client, "latest", logical_time=1_700_000_000)
+    write_columns(path, build_columns(seed=1))
+    for status in client.follow_retrain(
+        client.submit_retrain("latest", logical_time=1_700_003_600), timeout_seconds=60
+    ):
+        check_expectation("logical_time" not in status.reason, status.reason)
+    assert status.state == "published", status.reason
