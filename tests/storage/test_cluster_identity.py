@@ -9,6 +9,7 @@ import pytest
 
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
+from detnewton.storage.backup import history_copy
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.blobs.files import read_checksummed_file, write_checksummed_file
 from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
@@ -110,6 +111,42 @@ def test_restored_replicas_restart_beside_a_disk_that_precedes_the_restore(start
     assert "empty data directory" in cluster.client.get_status().replicas[2].reason
     with pytest.raises(HistoryUnavailableError, match="a restore separates the source"):
         create_backup(directory / "replica-2", tmp_path / "refused")
+
+
+@pytest.mark.parametrize(("replica_count", "restarted_count"), [(3, 3), (5, 2)])
+def test_no_replica_copies_a_disk_of_another_restore_by_release_0_5(
+    start_cluster, tmp_path, monkeypatch, replica_count, restarted_count
+):
+    monkeypatch.setattr(history_copy, "PROVISIONAL_SUFFIX", "")  # That release gave both restores one final id.
+    data_directory = write_snapshots(tmp_path / "data", 3)
+    original = start_cluster(data_directory, replica_count=1)
+    publish_snapshot(original, "hour-0")
+    original.stop()
+    create_backup(original.state_directory, tmp_path / "backup")
+    names = [f"replica-{index}" for index in range(replica_count)]
+
+    def start_restored_cluster(directory):
+        for name in names:
+            restore_backup(tmp_path / "backup", directory / "replicas" / name, 0)
+        return start_cluster(data_directory, replica_count=replica_count, state_directory=directory)
+
+    abandoned = start_restored_cluster(tmp_path / "first")
+    publish_snapshot(abandoned, "hour-2")
+    abandoned.stop()
+    cluster, directory = start_restored_cluster(tmp_path / "second"), tmp_path / "second/replicas"
+    wait_until(lambda: all(send_health_request(url) == 200 for url in cluster.urls))
+    for name in names[:restarted_count]:
+        cluster.kill_node(name)
+    for name in names[: replica_count // 2]:
+        shutil.rmtree(directory / name)
+    shutil.move(tmp_path / "first/replicas" / names[0], directory)
+    for name in names[:restarted_count]:
+        cluster.restart_node(name)
+
+    wait_until(lambda: [send_health_request(url) for url in cluster.urls] == [503] + [200] * (replica_count - 1))
+    assert cluster.client.get_model().snapshot == "hour-0"
+    assert publish_snapshot(cluster, "hour-1").snapshot == "hour-1"
+    assert "empty its data directory" in cluster.client.get_status().replicas[0].reason
 
 
 async def test_empty_replica_copies_the_cluster_of_a_majority(restore_deployment):

@@ -2,19 +2,18 @@
 
 import shutil
 import subprocess
-import time
 
+import pytest
 from msgspec.structs import replace
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS
+from detnewton.storage.consensus.boot_record import BootRecord
 from detnewton.storage.consensus.etcd.placeholders import parse_evicted_name
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until
 from tests.storage.consensus.members import list_voters
 from tests.storage.consensus.replica_set import ReplicaSet
 
-START_TIMEOUT_SECONDS = 60
-"""For which a correct pair keeps waiting."""
+TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)
 
 
 def save_images(replicas, names):
@@ -29,19 +28,57 @@ def restore_images(replicas, names):
         (replicas.directory / f"{name}.image").rename(replicas.directory / name)
 
 
-@expect_known_issue("the images equal a healthy cluster of three that restarts without its evicted replica")
-def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_path):
-    with ReplicaSet(tmp_path, 5, replace(LOCAL_TIMEOUTS, eviction=2)) as replicas:
+def simulate_reboot(replicas, names, cluster_id):
+    for name in names:
+        BootRecord(name)._get_path(cluster_id).unlink()
+
+
+def get_cluster_id(replicas):
+    return int(replicas.call_member("a", "maintenance/status")["header"]["cluster_id"])
+
+
+def evict_third_replica(replicas):
+    replicas.kill_replicas("c")
+    wait_until(lambda: "c" in (parse_evicted_name(voter["peerURLs"][0]) for voter in list_voters(replicas, "a")))
+    replicas.write_version("a", 1)
+    assert replicas.read_version("b") == 1
+
+
+def wait_for_refusal(replicas, names):
+    """Both have planned with each other's report, and have not started."""
+    for name in names:
+        replicas.wait_for_problem(name, "cannot prove that they are current: c has not reported its disk")
+
+
+@pytest.mark.parametrize("rebooted_names", ["a", "b", "ab"])
+def test_pair_restarts_without_the_evicted_replica_unless_both_machines_have_rebooted(
+    start_replica_set, rebooted_names
+):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    evict_third_replica(replicas)
+    cluster_id = get_cluster_id(replicas)
+    replicas.kill_replicas("ab")
+    simulate_reboot(replicas, rebooted_names, cluster_id)
+    replicas.start_replicas("ab")
+    if rebooted_names == "ab":
+        wait_for_refusal(replicas, "ab")
+        shutil.rmtree(replicas.directory / "c")
+        replicas.start_replicas("c")
+    replicas.wait_until_ready("ab")
+    assert replicas.read_version("a") == 1
+
+
+@pytest.mark.parametrize("rebooted_names", ["", "ab"])
+def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_path, rebooted_names):
+    with ReplicaSet(tmp_path, 5, TIMEOUTS) as replicas:
         all_replicas = replicas.replicas
         former_replicas = replicas.replicas = {name: all_replicas[name] for name in "abc"}
         for name in "abde":
             replicas.exempt_from_eviction(name)
         replicas.start_replicas("abc")
         replicas.wait_until_ready("abc")
-        replicas.kill_replicas("c")
-        wait_until(lambda: "c" in (parse_evicted_name(voter["peerURLs"][0]) for voter in list_voters(replicas, "a")))
-        replicas.write_version("a", 1)
-        assert replicas.read_version("b") == 1
+        evict_third_replica(replicas)
+        cluster_id = get_cluster_id(replicas)
         replicas.kill_replicas("ab")
         save_images(replicas, "ab")
 
@@ -55,9 +92,11 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         replicas.kill_replicas("abcde")
         restore_images(replicas, "ab")
         replicas.replicas = former_replicas
+        simulate_reboot(replicas, rebooted_names, cluster_id)
         replicas.start_replicas("ab")
-        deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        wait_until(lambda: replicas.get_problem("a") is None or time.monotonic() > deadline, 2 * START_TIMEOUT_SECONDS)
-        if time.monotonic() < deadline:
-            version = replicas.read_version("a")
-            check_expectation(version == 2, version)
+        wait_for_refusal(replicas, "ab")
+
+        replicas.replicas = all_replicas
+        replicas.start_replicas("cde")
+        replicas.wait_until_ready("abcde")
+        assert replicas.read_version("a") == 2

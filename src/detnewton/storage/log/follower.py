@@ -78,13 +78,14 @@ class Follower:
                 self._index.check_same_cluster(head)
                 (root, blobs), entries = await asyncio.gather(self._load_document_blobs(head), self._find_entries(head))
                 await self._archive.local.run_write(partial(self._index.append_entries, entries, head))
+                await self._archive.hold_document_blobs(blobs)
                 if head.version > self.head.version:
                     latest = await self._archive.read_resolved_entry(head.version)
                     _check_same_digest(head, latest.digest, "this replica")
                     self.channel_entries, self.latest = await self._load_channel_entries(latest.entry), latest
                 if root.documents != self.root.documents:
                     self.documents = self._decode_documents(root, blobs)
-                self.head, self.root, self._archive.document_blobs = head, root, blobs
+                self.head, self.root = head, root
                 self.changes.notify_waiters()
             elif head.is_newer_than(self.head):
                 self.head = head

@@ -69,9 +69,11 @@ class History:
         self._index.open_for_writing()
         self._config = config
         self._evictions = evictions
-        self._local = LocalArchive(self._index, config)
+        self._local = LocalArchive(self._index, config, evictions)
         self._peer_urls = peer_urls
         self._create_peer = partial(PeerArchive, urls=peer_urls, session=session, config=config, index=self._index)
+        if evictions:
+            self._create_peer = partial(self._create_peer, get_store_id=evictions.get_cluster_id)
         self._peers = {name: self._create_peer(name) for name in peer_urls}
         """By name, including removed replicas, whose uploads may be unfinished."""
         self._polls: dict[PeerArchive, asyncio.Task[None]] = {}

@@ -18,6 +18,7 @@ from detnewton.storage.log.head import Head
 from detnewton.storage.replication.entry_copy import copy_entries
 from detnewton.storage.replication.local import LocalArchive
 from detnewton.storage.replication.peer import PeerArchive
+from detnewton.storage.replication.spare_documents import SpareDocuments
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +41,12 @@ class Archive:
         """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
         self.document_blobs: Mapping[str, bytes] = {}
         """The root and the documents that the follower holds, from which even a single replica repairs its files."""
+        self._spare_documents = SpareDocuments(self.index.path / "spare")
+
+    async def hold_document_blobs(self, blobs: Mapping[str, bytes]) -> None:
+        if not self.peers:
+            await self.local.run_write(partial(self._spare_documents.replace_blobs, blobs, set(self.document_blobs)))
+        self.document_blobs = blobs
 
     def get_majority_expired_version(self) -> int:
         """No minority, whatever its clocks or settings, can raise the result."""
@@ -197,6 +204,8 @@ class Archive:
         """Download from the first peer that reports the blob, and from the next if that download fails or is slow."""
         if digest in self.document_blobs:
             return self.document_blobs[digest]
+        if not self.peers:
+            return await asyncio.to_thread(self._spare_documents.read_blob, digest)
         download_lock, holder_numbers = asyncio.Lock(), itertools.count()
         data: bytes | None = None
 

@@ -13,6 +13,7 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.blobs.files import Buffer
 from detnewton.storage.consensus.compatibility import CLUSTER_VERSION
+from detnewton.storage.consensus.recovery.evictions import Evictions
 from detnewton.storage.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.log.index import VersionIndex
 from detnewton.storage.replication.wire import BlobInventory, ReplicaState
@@ -28,8 +29,9 @@ _STORE_RESERVE_BYTES = 8 * 2**20
 class LocalArchive:
     """Runs every write in a thread, and reports a disk that cannot be written."""
 
-    def __init__(self, index: VersionIndex, config: HistoryConfig) -> None:
+    def __init__(self, index: VersionIndex, config: HistoryConfig, evictions: Evictions | None = None) -> None:
         self.index = index
+        self._evictions = evictions
         self.disk_problem: str | None = None
         self.process_id = uuid.uuid4().hex
         self.catch_up_id: str | None = None
@@ -87,7 +89,11 @@ class LocalArchive:
             self.inventory_token = uuid.uuid4().hex
         catch_up_id, state = self.catch_up_id, self.index.state
         digests = await asyncio.to_thread(self.index.blobs.list_digests)
-        return BlobInventory(catch_up_id, state.head, digests, state.lost_digests, state.eviction_ids)
+        store_id = await self.read_store_id()
+        return BlobInventory(catch_up_id, state.head, digests, state.lost_digests, state.eviction_ids, store_id)
+
+    async def read_store_id(self) -> int | None:
+        return await self._evictions.read_cluster_id() if self._evictions else None
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""

@@ -1,7 +1,7 @@
 """The client of another replica's archive."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
 from http import HTTPStatus
@@ -65,7 +65,9 @@ class PeerArchive:
         session: aiohttp.ClientSession,
         config: HistoryConfig,
         index: VersionIndex,
+        get_store_id: Callable[[], int | None] = lambda: None,
     ) -> None:
+        self._get_store_id = get_store_id
         self.name = name
         self.state: wire.ReplicaState | None = None
         """The last reported state; None while the peer is unreachable, or has another `cluster_id` than `index`."""
@@ -185,6 +187,7 @@ class PeerArchive:
         url = self._urls[self.name].rstrip("/") + wire.ROUTE_PREFIX + path
         timeout_seconds = self._timeout_seconds + (body.byte_count if body else 0) / _MIN_BYTES_PER_SECOND
         cluster_id = self._index.state.head.committed_cluster_id or ""
+        store_id = str(self._get_store_id() or "")
         timeout = aiohttp.ClientTimeout(sock_read=timeout_seconds)
         try:
             async with (
@@ -193,7 +196,7 @@ class PeerArchive:
                     method,
                     url,
                     data=body,
-                    headers={RECIPIENT_HEADER: self.name, wire.CLUSTER_HEADER: cluster_id},
+                    headers={RECIPIENT_HEADER: self.name, wire.CLUSTER_HEADER: cluster_id, wire.STORE_HEADER: store_id},
                     timeout=timeout,
                     allow_redirects=False,
                 ) as response,

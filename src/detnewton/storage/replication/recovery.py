@@ -65,8 +65,9 @@ async def copy_from_peers(
     # Too few inventories would also make every blob appear to be on a minority.
     check_sources(_get_caught_up_flags(inventories))
     cluster_id = _choose_cluster_id(archive, inventories)
-    report_start()
     sources = _select_cluster_inventories(inventories, cluster_id)
+    sources = _select_store_inventories(sources, await archive.local.read_store_id(), replica_count)
+    report_start()
     lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in sources.values()))
     deferred_digests = _select_majority_digests(sources.values(), replica_count) - lost_digests
 
@@ -149,6 +150,27 @@ def _select_cluster_inventories(
     inventories: dict[PeerArchive, BlobInventory], cluster_id: str | None
 ) -> dict[PeerArchive, BlobInventory]:
     return {peer: item for peer, item in inventories.items() if not item.head.is_foreign_to(cluster_id)}
+
+
+def _select_store_inventories(
+    inventories: dict[PeerArchive, BlobInventory], own_store_id: int | None, replica_count: int
+) -> dict[PeerArchive, BlobInventory]:
+    """Omit the disks of another etcd cluster. Restores up to release 0.5.0 could give two histories one id."""
+    disk_counts = Counter(filter(None, [own_store_id, *(item.store_id for item in inventories.values())]))
+    if len(disk_counts) <= 1:
+        return inventories
+    [(store_id, disk_count)] = disk_counts.most_common(1)
+    if disk_count < compute_majority(replica_count):
+        raise HistoryUnavailableError(
+            "the disks belong to different etcd clusters, and none is on a majority: start the other replicas, or "
+            "empty each data directory that precedes the last restore"
+        )
+    if own_store_id not in (None, store_id):
+        raise ForeignDiskError(
+            "this disk belongs to another etcd cluster than a majority of the replicas, so it precedes the last "
+            "restore: empty its data directory"
+        )
+    return {peer: item for peer, item in inventories.items() if item.store_id in (None, store_id)}
 
 
 def _select_majority_digests(inventories: Iterable[BlobInventory], replica_count: int) -> set[str]:

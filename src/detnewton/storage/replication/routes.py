@@ -88,14 +88,21 @@ class PeerRoutes:
             head, cluster_id = self._index.state.head, request.headers.get(wire.CLUSTER_HEADER) or None
             if head.is_foreign_to(cluster_id):
                 raise web.HTTPConflict(text=f"its cluster_id is {head.cluster_id}, not {cluster_id}")
+            await self._require_store(request)
             return await handler(request)
 
         return handle_request
 
+    async def _require_store(self, request: web.Request) -> None:
+        store_id, own_id = request.headers.get(wire.STORE_HEADER), await self._local.read_store_id()
+        if store_id and own_id and store_id != str(own_id):
+            raise web.HTTPConflict(text="its disk belongs to another etcd cluster")
+
     async def _serve_legacy_schedules(self, _request: web.Request) -> web.Response:
         return _build_response(await asyncio.to_thread(self._index.read_legacy_schedules) or b"")
 
-    async def _serve_state(self, _request: web.Request) -> web.Response:
+    async def _serve_state(self, request: web.Request) -> web.Response:
+        await self._require_store(request)
         return _build_response(self._local.get_state())
 
     async def _serve_inventory(self, request: web.Request) -> web.Response:

@@ -12,6 +12,8 @@ from detnewton.storage.log.head import Head
 ROUTE_PREFIX = f"{PEER_PREFIX}/history"
 CLUSTER_HEADER = "Detnewton-Cluster"
 """The sender's `cluster_id`. It is empty if the sender holds no commit."""
+STORE_HEADER = "Detnewton-Store"
+"""The sender's `BlobInventory.store_id`. It is empty if the sender has none."""
 CHUNK_BYTES = 2**20
 MAX_BLOB_BYTES = 8 * 2**30
 MAX_RESPONSE_BYTES = 256 * 2**20
@@ -58,3 +60,5 @@ class BlobInventory(msgspec.Struct, frozen=True):
     """As in `IndexState`."""
     eviction_ids: dict[str, int] = {}
     """As in `IndexState`."""
+    store_id: int | None = None
+    """Of the etcd cluster in which the disk has had a member. Each restore starts one with a random id."""

@@ -30,6 +30,7 @@ class NotConnectedError(GatewayError):
 
 
 class Header(msgspec.Struct):
+    cluster_id: int = 0
     member_id: int = 0
     revision: int = 0
     raft_term: int = 0
@@ -97,8 +98,13 @@ class _GatewayErrorBody(msgspec.Struct):
     message: str
 
 
+class _WatchEvent(msgspec.Struct):
+    kv: KeyValue
+
+
 class _WatchResult(msgspec.Struct):
     canceled: bool = False
+    events: list[_WatchEvent] = []
 
 
 class _WatchMessage(msgspec.Struct):
@@ -126,8 +132,11 @@ class Gateway:
         async with self._send_request("version", None) as response:
             return msgspec.json.decode(await response.read(), type=_Versions).etcdcluster
 
-    async def stream_changes(self, start: bytes, end: bytes) -> AsyncIterator[None]:
-        """Yield when the watch is created and after each change in [start, end). Ends if etcd cancels the watch."""
+    async def stream_changes(self, start: bytes, end: bytes) -> AsyncIterator[list[KeyValue]]:
+        """Yield when the watch is created and after each change in [start, end). Ends if etcd cancels the watch.
+
+        Each item has the values that were written since the previous one.
+        """
         async with self._send_request("v3/watch", {"create_request": {"key": start, "range_end": end}}) as response:
             remainder = b""
             async for chunk in response.content.iter_any():
@@ -136,7 +145,7 @@ class Gateway:
                 if any(result is None or result.canceled for result in results):
                     return
                 if results:
-                    yield
+                    yield [event.kv for result in results if result for event in result.events if event.kv.value]
 
     @asynccontextmanager
     async def _send_request(self, path: str, body: dict[str, Any] | None) -> AsyncIterator[aiohttp.ClientResponse]:

@@ -22,6 +22,7 @@ from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread,
 from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig, get_default_listen_url
 from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
+from detnewton.storage.consensus.boot_record import BootRecord
 from detnewton.storage.consensus.directory import MEMBER_DIRECTORY_NAME
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME, GatewayError, open_gateway
 from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
@@ -104,6 +105,7 @@ class EtcdMember:
         self.peer_url = replica.etcd_peer_url
         self.data_directory = directory / MEMBER_DIRECTORY_NAME
         self.database_origin = DatabaseOrigin(self.data_directory)
+        self.boot_record = BootRecord(replica.name)
         self.listen_url = replica.etcd_listen_url or get_default_listen_url(self.peer_url)
         self._replica = replica
         self._name = replica.name

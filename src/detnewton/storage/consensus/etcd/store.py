@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_in_background, run_periodically
+from detnewton.concurrency.tasks import run_in_background, run_periodically, wait_for_first
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.encoding import (
     CorruptValueError,
@@ -151,6 +151,25 @@ class EtcdStore(Store):
         with suppress(GatewayError):
             async for _ in self.gateway.stream_changes(*get_key_bounds(prefix)):
                 changed.set()
+
+    async def record_values(self) -> None:
+        """Pass every value to `_decode_entry` until cancelled, so that a later read has one to be compared with."""
+
+        async def record_while_ready() -> None:
+            while self._problem is not None:
+                await self._problem_changes.get_next_change().wait()
+            await wait_for_first(self._problem_changes.get_next_change().wait(), self._record_changes())
+
+        await run_periodically("recording etcd's values", record_while_ready, _RECONNECT_INTERVAL)
+
+    async def _record_changes(self) -> None:
+        """A watch gets each value as etcd applies it, and not from the database."""
+        with suppress(GatewayError, StoreUnavailableError):
+            async for items in self.gateway.stream_changes(*get_key_bounds("")):
+                for item in items:
+                    self._decode_entry(item)
+                if not items:  # The watch has been created.
+                    await self.verify_checksums()
 
     async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
         self.check_ready()

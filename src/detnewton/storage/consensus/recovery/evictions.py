@@ -23,7 +23,8 @@ from detnewton.storage.consensus.store import StoreError
 def complete_disk(disk: Disk, member: EtcdMember, membership: MembershipTracker) -> Disk:
     """Return `disk` as it is reported: with its peer URL, and without evictions that a larger cluster may not have."""
     log = replace(disk.log, eviction_ids={}) if disk.log and membership.may_precede_addition else disk.log
-    return replace(disk, log=log, peer_url=member.peer_url)
+    is_confirmed = log and member.boot_record.confirms_generation(log.cluster_id, membership.current.generation)
+    return replace(disk, log=log, peer_url=member.peer_url, may_precede_growth=not is_confirmed)
 
 
 class Evictions:
@@ -44,6 +45,7 @@ class Evictions:
         self._state = state
         self._member = member
         self._timeouts = timeouts
+        self._logged_cluster_id: int | None = None
         self._log_reads: ReadCoalescer[None, Disk] = ReadCoalescer(
             lambda _: asyncio.to_thread(self._read_disk), retry_interval=None
         )
@@ -81,6 +83,18 @@ class Evictions:
             if disk is None or disk.log is not None:  # A log that is being written can look damaged.
                 raise PeerError(f"etcd's log is unreadable: {error}") from error
             return LogReport(self._peers.caller.name, disk)
+
+    async def read_cluster_id(self) -> int | None:
+        """Return the id of the etcd cluster from which the local log has entries, if that log is readable."""
+        if self._logged_cluster_id is None and self._member.boot_record.cluster_id is None:
+            with suppress(ValueError, OSError):
+                disk = await self._log_reads.read_shared(None)
+                self._logged_cluster_id = disk.log.cluster_id if disk.log and not disk.is_blank else None
+        return self.get_cluster_id()
+
+    def get_cluster_id(self) -> int | None:
+        """As `read_cluster_id`, without a read of the log."""
+        return self._member.boot_record.cluster_id or self._logged_cluster_id
 
     def _read_disk(self) -> Disk:
         return complete_disk(Disk(read_log_state(self._member.data_directory)), self._member, self._peers.membership)

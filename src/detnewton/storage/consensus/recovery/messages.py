@@ -34,6 +34,8 @@ class Disk(msgspec.Struct, frozen=True):
     """Whether the database came from another member, and has not been confirmed since."""
     peer_url: str | None = None
     """At which the replica's member runs. It identifies that member if the disk does not."""
+    may_precede_growth: bool = False
+    """Whether nothing but the disk shows that no replica was added since: see `BootRecord`."""
 
     @property
     def is_blank(self) -> bool:

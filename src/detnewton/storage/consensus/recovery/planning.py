@@ -15,7 +15,9 @@ member's log can be the only one left with an acknowledged write.
 
 Rule 2 needs no report from a replica that the greatest log shows as evicted, if a majority of the disks has that entry.
 Every later entry, a readmission included, was then stored by a majority without that replica. Its member may still run
-from a log that precedes the eviction, but too few disks are old enough to vote for it.
+from a log that precedes the eviction, but too few disks are old enough to vote for it. A bare majority is a minority
+of the next larger set, though, so all its disks may precede a growth. One of its machines must show that they do not:
+the set grows by two only after every replica has stored the first addition.
 
 An evicted replica has no vote, so a lost disk can leave too few voters. That voter then starts from an empty log under
 its former id, which rule 2 treats like any other old disk.
@@ -242,6 +244,8 @@ def find_proven_evictions(names: Collection[str], disks: Mapping[str, Disk]) -> 
     logs = _get_cluster_logs(disks)
     newest = _find_newest_log(logs)
     if newest is None or set(names) - disks.keys() - newest.eviction_ids.keys():
+        return {}
+    if len(logs) <= compute_majority(len(names)) and all(disks[name].may_precede_growth for name in logs):
         return {}
     holder_count = sum(log.position >= newest.membership_position for log in logs.values())
     # etcd has no conditional membership change, so a delayed eviction can name a replica that votes again.

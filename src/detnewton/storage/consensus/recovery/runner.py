@@ -58,6 +58,8 @@ class MemberRunner:
         self._state = state
         self._process: MemberProcess | None = None
         self._copy_arrival = asyncio.Event()
+        membership = peers.membership
+        membership.listeners.append(lambda: member.boot_record.record_generation(membership.current.generation))
 
     async def run_member(self, start: Start) -> NoReturn:
         """Raises, with the member stopped, when it fails or its log is needed for a restart of the cluster."""
@@ -150,10 +152,12 @@ class MemberRunner:
                 elif isinstance(start, Bootstrap):
                     await self._announce_initial_members(start)
                 await self._wait_for_quorum()
+                cluster_id = (await self._wait_until_serving()).header.cluster_id
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
         await self._verify_database(start.witness_names if isinstance(start, Resume) else frozenset())
         await asyncio.to_thread(self._member.record_data_release)
+        self._member.boot_record.record_quorum(cluster_id, self._peers.membership.current.generation)
         self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
         await wait_for_first(self._monitor_member(), self._monitor_database())
 

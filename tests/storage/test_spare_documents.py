@@ -1,0 +1,33 @@
+"""A single replica repairs its control state from a second copy."""
+
+import pytest
+
+from detnewton.formats.reports import RetrainState
+from tests.storage.replicas import FENCE, flip_byte, read_documents
+
+DOCUMENTS = {"workers": b"names", "queue": b"retrain"}
+
+
+@pytest.mark.parametrize("damage_file", [flip_byte, lambda path: path.unlink()], ids=["corrupt", "absent"])
+@pytest.mark.parametrize("name", ["root", "queue"])
+async def test_single_replica_starts_with_damaged_control_state(start_replicas, name, damage_file):
+    [replica] = await start_replicas(1)
+    await replica.append_commit(state=RetrainState.PUBLISHED)
+    await replica.log.save_documents(DOCUMENTS, FENCE)
+    await replica.stop()
+    head = replica.index.read_state().head
+    digest = {"root": head.root_digest, **replica.index.read_root(head).documents}[name]
+    # Each start needs the copy that the previous one has repaired.
+    for directory in ("blobs", "spare", "blobs"):
+        damage_file(replica.index.path / directory / digest)
+        await replica.start()
+        assert await read_documents(replica) == DOCUMENTS
+        await replica.stop()
+
+
+async def test_second_copy_has_only_the_current_documents(start_replicas):
+    [replica] = await start_replicas(1)
+    for index in range(5):
+        await replica.log.save_documents(DOCUMENTS | {"queue": str(index).encode()}, FENCE)
+    await read_documents(replica)
+    assert len(list((replica.index.path / "spare").iterdir())) == len(DOCUMENTS) + 1
