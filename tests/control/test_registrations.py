@@ -42,7 +42,7 @@ def register_files(state, name, file_count=1, time=None, shard_name="s", model="
 def get_other_cycle_keys(state, snapshot, allows_older=False, **fields):
     request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings(), **fields)
     retrain = replace(build_retrain(StateDraft(state, CONFIG, 0.0), request, Origin.REQUEST), allows_older=allows_older)
-    return build_context(state, retrain, [snapshot], False).other_cycle_keys.get(snapshot.name, {}).get("s", set())
+    return build_context(state, retrain, [snapshot], False, 0.0).other_cycle_keys.get(snapshot.name, {}).get("s", set())
 
 
 def test_stored_registration_applies_only_to_its_own_time():

@@ -37,12 +37,14 @@ class Writer(Faults):
     def __init__(self, seed):
         self.final_files, self.disks = {}, defaultdict(dict)
         self.unmarked_workers, self.dead_workers = set(), set()
+        self.markers = {}
         self.rows_by_key = {}
         """By version and by fingerprint."""
         self.round_events, self.timed_events = defaultdict(list), []
         """By the count of closed rounds, and as (time, action). Both refer to the next retrain."""
         self.is_failover_due = False
         self._generator, self._versions = np.random.default_rng(seed), itertools.count()
+        self._marker_numbers = itertools.count()
 
     def create_files(self, shard, row_count=FILE_ROW_COUNT, indices=(0, 1)):
         for index in indices:
@@ -50,10 +52,12 @@ class Writer(Faults):
             labels = self._generator.random(row_count) < 1 / (1 + np.exp(-features @ [1.0, -0.5]))
             self.final_files[f"{shard}/{index}"] = Rows(features, labels.astype(np.float32))
 
-    def deliver_files(self, shard, has_standby=True):
+    def deliver_files(self, shard, has_standby=True, writes_marker=True):
         """Give the shard's disks exactly the final files, and the marker. A file that is in place keeps its version."""
         for worker in [shard, f"{shard}-standby"][: 1 + has_standby]:
             self.unmarked_workers.discard(worker)
+            if writes_marker:
+                self.markers[worker] = f"marker-{next(self._marker_numbers)}", 0
             for path, rows in self.final_files.items():
                 old = self.disks[worker].get(path)
                 if path.startswith(shard) and not (old and self.rows_by_key[old.version] is rows):
@@ -68,6 +72,9 @@ class Writer(Faults):
 
     def is_alive(self, worker, now):
         return worker not in self.dead_workers
+
+    def identify_marker(self, worker):
+        return self.markers.get(worker, ("", 0))
 
     def finds_marker(self, worker):
         return worker not in self.unmarked_workers
@@ -133,7 +140,7 @@ class DiskCluster(Simulation):
 
     def _load_registrations(self):
         snapshots, self._listed_revision = [self.request.snapshot], self.retrain.request_revision
-        return find_registrations(self.state, snapshots), build_context(self.state, self.retrain, snapshots, False)
+        return find_registrations(self.state, snapshots), build_context(self.state, self.retrain, snapshots, False, 0.0)
 
     def _process_due_events(self):
         self.writer.run_timed_events(self.now)

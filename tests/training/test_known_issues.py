@@ -46,20 +46,3 @@ def test_request_does_not_take_a_half_refilled_disk_for_the_whole_shard():
     retrain.set_files("s", FIRST)
     readers = retrain.get_readers(30)
     check_expectation(readers.keys() != FIRST.keys(), readers)
-
-
-@expect_known_issue("a registration does not identify the marker")
-def test_marker_of_the_previous_cycle_does_not_complete_a_half_written_shard():
-    cluster = UncheckedCluster(writer := Writer(0))
-    deliver_hour(writer)
-    cluster.fire_schedule(1)
-    cluster.run_attempt()
-    assert cluster.publication_count == 1
-    writer.final_files.clear()
-    for shard in SHARDS:  # The disks keep their markers.
-        writer.disks[shard].clear()
-        writer.create_files(shard, indices=[0])
-        writer.deliver_files(shard)
-    cluster.fire_schedule(2)
-    cluster.run_attempt()
-    check_expectation(cluster.publication_count == 1, cluster.published.model.row_count)

@@ -233,3 +233,26 @@ def test_late_shards_do_not_use_up_max_rounds():
         )
     cluster.run_attempt()
     assert_complete(cluster)
+
+
+def test_marker_of_the_previous_cycle_does_not_complete_a_half_written_shard():
+    cluster = DiskCluster(writer := Writer(0))
+    for shard in SHARDS:
+        writer.create_files(shard)
+        writer.deliver_files(shard)
+    cluster.fire_schedule(1)
+    cluster.run_attempt()
+    assert cluster.publication_count == 1
+    writer.final_files.clear()
+    for shard in SHARDS:
+        writer.disks[shard].clear()
+        writer.create_files(shard, indices=[0])
+        writer.deliver_files(shard, writes_marker=False)
+    cluster.fire_schedule(2)
+    cluster.run_attempt()
+    assert cluster.publication_count == 1
+    for shard in SHARDS:
+        writer.create_files(shard, indices=[1])
+        writer.deliver_files(shard)
+    cluster.run_attempt()
+    assert cluster.publication_count == 2

@@ -15,11 +15,9 @@ A key for every file would not fit in the model's document. A summary has the ra
 times, so no old file is missed. The times are only compared with each other, and need not increase. Above 32 files, two cycles whose ranges overlap, as with constant
 times, count as sharing a file. Records of 0.5.0 have no summaries, and wait while any site's key is unchanged.
 
-**What stays open.** Files that no retrain has listed, as during an outage of a whole cycle, look new at the next time. A modification time cannot
-replace the record, because logical times may be in another zone or be those of a backfill. A site that rewrites while an earlier time's retrain is unfinished
-looks like a correction.
+**What stays open.** A site that rewrites while an earlier time's retrain is unfinished looks like a correction. [Files that no retrain has listed](unlisted-cycle-passes-as-new.md) need their modification times.
 
-**Tests.** `tests/nodes/coordinator/test_recurring_files.py`, which has an expected failure for the open case, and `tests/nodes/coordinator/test_simulated_writer.py`.
+**Tests.** `tests/nodes/coordinator/test_recurring_files.py` and `tests/nodes/coordinator/test_simulated_writer.py`.
 
 **Cost.** A late site delays the publication, and a directory that keeps files from cycle to cycle needs `--allow-older`. A summary takes up to about 190 bytes,
 by its encoding. The time is not measured.

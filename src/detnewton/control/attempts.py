@@ -62,7 +62,7 @@ def apply_listing(draft: StateDraft, retrain: Retrain, listing: commands.Listing
     if isinstance(listing, FileSet) and listing.suspended_sites != draft.state.suspended_sites:
         listing = SUSPENSION_CHANGE
     if isinstance(listing, FileSet) and record and is_recorded:
-        if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing)):
+        if not retrain.allows_older and (cause := describe_earlier_files(record, retrain, listing, draft.now)):
             record_new_sites(draft, retrain, listing)
             listing = cause
         else:

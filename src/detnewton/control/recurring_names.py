@@ -8,15 +8,15 @@ from msgspec.structs import replace
 from detnewton.control.draft import StateDraft
 from detnewton.control.order import find_last_occurrence
 from detnewton.control.state import FileSet, ModelRecord, Retrain, SnapshotRecord
-from detnewton.formats.file_summaries import FileSummary
+from detnewton.formats.file_summaries import FileSummary, compute_earliest_write_time, has_period, is_written_before
 
 
-def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: FileSet) -> str | None:
+def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: FileSet, now: float) -> str | None:
     """Return why `retrain` waits, if its snapshot has a file of an earlier time. `record` has the retrain's time."""
     name = retrain.request.snapshot.name
     summaries = files.file_summaries.get(name, {})
     sites = set(_list_earlier_sites(record, summaries))
-    if sites and not _has_period(retrain.request.pattern) and _is_rewritten_across_times(record, summaries):
+    if sites and not has_period(retrain.request.pattern) and _is_rewritten_across_times(record, summaries):
         sites.clear()
     if record.previous_key:
         compared_sites = files.site_keys.keys() & record.previous_site_keys.keys()
@@ -28,6 +28,8 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
         if files.snapshot_key == record.previous_key and (files.file_count or retrain.request.manifest):
             sites.add("")
     if not sites:
+        if cause := _describe_early_writes(name, retrain.request.pattern, summaries, now):
+            return f"{cause}: they must be rewritten or deleted, unless the request has allow_older (--allow-older)"
         return None
     return (
         f"{name!r} still has the files of an earlier due time or logical_time{_format_sites(sites)}: every file must "
@@ -36,7 +38,13 @@ def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: File
 
 
 def describe_other_cycle(
-    model: ModelRecord, name: str, logical_time: int, key: str, summaries: Mapping[str, FileSummary]
+    model: ModelRecord,
+    pattern: str,
+    now: float,
+    name: str,
+    logical_time: int,
+    key: str,
+    summaries: Mapping[str, FileSummary],
 ) -> str | None:
     """Return why a window skips the older snapshot `name` of `logical_time`, whose snapshot key is `key`."""
     record = model.snapshots.get(name, SnapshotRecord())
@@ -44,7 +52,27 @@ def describe_other_cycle(
     if not record.file_summaries and record.time:  # Release 0.5.0 has recorded only the keys.
         is_current = key == record.key and record.time.value == logical_time
         sites = {""} if key in (record.key, record.previous_key) and not is_current else set()
-    return f"snapshot {name!r} has files of another cycle of its name{_format_sites(sites)}" if sites else None
+    if sites:
+        return f"snapshot {name!r} has files of another cycle of its name{_format_sites(sites)}"
+    return _describe_early_writes(name, pattern, summaries, now)
+
+
+def _describe_early_writes(name: str, pattern: str, summaries: Mapping[str, FileSummary], now: float) -> str | None:
+    """No retrain need have listed an earlier cycle's files, as on a schedule's first day or after an outage."""
+    if sites := _list_early_sites(pattern, summaries, now):
+        return (
+            f"{name!r} has files of an earlier cycle{_format_sites(sites)}, whose modification times are over 12 hours "
+            "before its period (if the names are in local time, declare the zone in snapshot_pattern)"
+        )
+    return None
+
+
+def _list_early_sites(pattern: str, summaries: Mapping[str, FileSummary], now: float) -> set[str]:
+    return {
+        site
+        for site, item in summaries.items()
+        if is_written_before(item.oldest_time_ns, compute_earliest_write_time(pattern, item.logical_time, now))
+    }
 
 
 def record_new_sites(draft: StateDraft, retrain: Retrain, files: FileSet) -> None:
@@ -55,7 +83,8 @@ def record_new_sites(draft: StateDraft, retrain: Retrain, files: FileSet) -> Non
     """
     model_name, name = retrain.request.model, retrain.request.snapshot.name
     record, summaries = draft.state.get_model(model_name).snapshots[name], files.file_summaries.get(name, {})
-    excluded_sites = set(_list_earlier_sites(record, summaries))
+    excluded_sites = _list_early_sites(retrain.request.pattern, summaries, draft.now)
+    excluded_sites.update(_list_earlier_sites(record, summaries))
     for site, recorded in record.file_summaries.items():
         if (item := summaries.get(site)) and recorded.logical_time == item.logical_time:
             is_correction = recorded.may_share_file(item) and recorded.marker_key != item.marker_key
@@ -105,21 +134,19 @@ def _recurs_by(pattern: str, name: str, summary: FileSummary, unix_time: int) ->
     return time is None or time.value > summary.logical_time
 
 
-def _has_period(pattern: str) -> bool:
-    return "%" in pattern.replace("%%", "")
-
-
 def _is_rewritten_across_times(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> bool:
     """Return whether every site has been rewritten since the last accepted listing, and has then stayed unchanged.
 
     A name such as `latest` does not state its writers' period, so a due time may fall between two sites' rewrites.
-    The retrain that saw the last of them has waited in vain for the others to be rewritten again.
+    The retrain that saw the last of them has waited in vain for the others to be rewritten again. If the sites'
+    last rewrites were at different times, one may since have replaced all its files once more.
     """
+    has_alternated = len({item.logical_time for site, item in record.file_summaries.items() if site in summaries}) > 1
     return all(
         (recorded := record.file_summaries.get(site))
         and not recorded.is_accepted
         and recorded.logical_time < item.logical_time
-        and recorded.has_same_files(item)
+        and (recorded.has_same_files(item) or (has_alternated and not _find_overlaps(record, {site: item})))
         for site, item in summaries.items()
     )
 

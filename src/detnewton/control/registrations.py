@@ -16,6 +16,7 @@ from detnewton.control.state import (
     SnapshotId,
     StoredRegistration,
 )
+from detnewton.formats.file_summaries import compute_earliest_write_time
 from detnewton.formats.registrations import RegistrationContext, ShardRegistration, SnapshotRegistration
 
 MAX_SNAPSHOT_COUNT = 64
@@ -97,14 +98,15 @@ def find_registrations(state: ClusterState, snapshots: Iterable[SnapshotId]) -> 
 
 
 def build_context(
-    state: ClusterState, retrain: Retrain, snapshots: list[SnapshotId], trusts_unverified_copies: bool
+    state: ClusterState, retrain: Retrain, snapshots: list[SnapshotId], trusts_unverified_copies: bool, now: float
 ) -> RegistrationContext:
     """`snapshots` are the attempt's window, newest first. `allows_older` accepts any files for the newest one."""
     pattern, model_name = retrain.request.pattern, retrain.request.model
+    times = {x.name: x.time for x in snapshots[retrain.allows_older :] if x.time and _is_recurring(x, pattern)}
     other_cycle_keys = {
-        snapshot.name: _list_other_cycle_keys(_get_cycles(stored, pattern), model_name, snapshot.time)
-        for snapshot in snapshots[retrain.allows_older :]
-        if snapshot.time and _is_recurring(snapshot, pattern) and (stored := state.registrations.get(snapshot.name))
+        name: _list_other_cycle_keys(_get_cycles(stored, pattern), model_name, time)
+        for name, time in times.items()
+        if (stored := state.registrations.get(name))
     }
     return RegistrationContext(
         request_revision=retrain.request_revision,
@@ -112,6 +114,7 @@ def build_context(
         is_operator_request=retrain.attempt.origin is Origin.REQUEST,
         queue_position=retrain.attempt.queue_position,
         other_cycle_keys=other_cycle_keys,
+        earliest_write_times={name: compute_earliest_write_time(pattern, x.value, now) for name, x in times.items()},
         trusts_unverified_copies=trusts_unverified_copies,
     )
 
@@ -163,13 +166,13 @@ def _add_cycle(
     """
     cycles = cycles.copy()
     for shard, registration in (value.shards | value.unconfirmed_shards).items():
-        keys = set(registration.file_keys)
+        keys = tuple(filter(None, [*registration.file_keys, registration.marker_key]))
         own = [item for item in cycles.get(shard, ()) if item.model in ("", model_name)]
         if not is_trained and any(item.time == time and item.model for item in own):
             continue
         foreign = [item for item in cycles.get(shard, ()) if item.model not in ("", model_name)]
-        earlier = [item for item in own if item.time != time and keys.isdisjoint(item.keys)]
-        cycles[shard] = [*foreign, *earlier[-1:], CycleKeys(time, registration.file_keys, model_name)]
+        earlier = [item for item in own if item.time != time and set(keys).isdisjoint(item.keys)]
+        cycles[shard] = [*foreign, *earlier[-1:], CycleKeys(time, keys, model_name)]
     return cycles
 
 

@@ -7,9 +7,30 @@ import msgspec
 import xxhash
 
 from detnewton.formats.codec import encode_value
+from detnewton.formats.snapshot_pattern import is_wrapping
 from detnewton.formats.splits import FileEntry
 
 MAX_KEY_COUNT = 32
+_MAX_LEAD_SECONDS = 12 * 3600
+"""Half of a daily cycle. It allows for the storage's clock, and for names in an undeclared time zone."""
+_MIN_UNIX_TIME = 946_684_800
+"""The year 2000. Archivers and build tools give files an earlier constant in place of a modification time."""
+
+
+def compute_earliest_write_time(pattern: str, logical_time: int, now: float) -> float:
+    """Return the Unix time before which the files of a recurring name's period cannot have been written.
+
+    A constant name has no period. `now` replaces a `logical_time` in the future, as of a replay.
+    """
+    return min(logical_time, now) - _MAX_LEAD_SECONDS if has_period(pattern) and is_wrapping(pattern) else 0.0
+
+
+def is_written_before(time_ns: int, unix_time: float) -> bool:
+    return _MIN_UNIX_TIME <= time_ns / 1e9 < unix_time
+
+
+def has_period(pattern: str) -> bool:
+    return "%" in pattern.replace("%%", "")
 
 
 class FileSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -30,6 +30,8 @@ class ShardRegistration(msgspec.Struct, frozen=True, array_like=True):
     released_fingerprints: dict[str, str] = {}
     released_revision: int = 0
     """The lost files that a request has given up, and its revision. They stay lost for the retrains that precede it."""
+    marker_key: str = ""
+    """`FileInventory.marker_key`"""
 
 
 class SnapshotRegistration(msgspec.Struct, frozen=True):
@@ -53,7 +55,9 @@ class RegistrationContext(msgspec.Struct, frozen=True, kw_only=True):
     queue_position: int | None = None
     """The attempt's. Unlike `request_revision`, it does not rise if the request is repeated during the attempt."""
     other_cycle_keys: Mapping[str, Mapping[str, frozenset[str]]] = {}
-    """By snapshot and shard: the `file_keys` that were registered for other logical times of a recurring name."""
+    """By snapshot and shard: the keys of the files and markers of other logical times of a recurring name."""
+    earliest_write_times: Mapping[str, float] = {}
+    """By recurring name: the Unix time before which a marker is of an earlier cycle."""
     trusts_unverified_copies: bool = False
     """`snapshots.trust_unverified_copies`"""
 

@@ -15,7 +15,7 @@ from pyiceberg.expressions import EqualTo
 
 from testing.object_store import BUCKET
 from testing.tables import create_iceberg_table, create_rows
-from tests.control.schedule_world import MIDNIGHT
+from tests.control.schedule_world import MIDNIGHT, compute_unix_time
 
 LABEL_MARKER = "_LABELS_FINAL"
 SHARD_COUNT = 2
@@ -52,6 +52,7 @@ class DirectoryWriter(Writer):
 
     def write_hour(self, hour, name, is_missed):
         """In a missed hour, one job does not run, or does not add the final labels."""
+        self._times = itertools.count(compute_unix_time(hour))
         groups = [[site] for site in self.sites] if self.case.root == "site_roots" else [self.sites]
         jobs = [self._run_job(hour, name, sites) for sites in groups]
         if is_missed:

@@ -13,6 +13,7 @@ from detnewton.formats.reports import RetrainState
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain
 from testing.shards import build_columns, write_columns
+from tests.control.schedule_world import compute_unix_time
 from tests.nodes.coordinator.simulated_leader import Case, SimulatedLeader, format_name
 
 SITES = "east", "west"
@@ -177,14 +178,27 @@ async def test_files_of_a_failed_request_are_published_once_at_a_later_time(tmp_
     assert [await pipeline.is_published(hour) for hour in (2, 3, 4)] == [True, False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No retrain has listed the files under their own time")
-async def test_files_of_a_cycle_without_a_retrain_are_not_taken_for_the_next(pipeline):
-    await pipeline.publish_hours(5)
-    pipeline.write_files(29)
+@pytest.mark.parametrize("has_earlier_retrain", [False, True])
+async def test_files_of_a_cycle_without_a_retrain_are_not_taken_for_the_next(pipeline, has_earlier_retrain):
+    if has_earlier_retrain:
+        await pipeline.publish_hours(5)
+    pipeline.leader.now = compute_unix_time(54)
+    for hour in 28, 29:
+        pipeline.write_files(hour, time=compute_unix_time(hour + 1))
     assert await pipeline.request_hour(53) == []
+    pipeline.write_files(53, sites=["east"], time=compute_unix_time(54))
+    assert await pipeline.leader.publish_windows() == []
+    pipeline.write_files(53, sites=["west"], time=compute_unix_time(54))
+    [listing] = await pipeline.leader.publish_windows()
+    assert [snapshot.catalog.snapshot for snapshot in listing.snapshots] == ["hour=05"]
 
 
-@expect_known_issue("no listing shows every site unchanged, because one lacks its marker at each due time")
+async def test_files_that_are_written_early_for_a_future_time_are_accepted(pipeline):
+    pipeline.leader.now = compute_unix_time(5)
+    pipeline.write_files(53, time=compute_unix_time(5))
+    assert await pipeline.request_hour(53) == [5]
+
+
 async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_times(tmp_path):
     pipeline = Pipeline(tmp_path, "latest")
     pipeline.write_files(0)
@@ -195,7 +209,7 @@ async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_time
         assert not await pipeline.is_published(hour)
         pipeline.write_files(hour, sites=[site])
         is_published |= bool(await pipeline.leader.publish_windows())
-    check_expectation(is_published, pipeline.leader.state.list_unfinished())
+    assert is_published
 
 
 @pytest.mark.parametrize(

@@ -263,8 +263,11 @@ class SnapshotComparison:
         for worker, files in sorted(holders.items(), key=lambda item: item[0].name):
             reports = self.reports[worker].shards if worker in self.reports else None
             report, schema_paths = (reports or {}).get(name, _NO_REPORT), self.schema_paths.get(worker, [])
-            lacks_marker = worker in self.file_inventories and not self.file_inventories[worker].is_marked
-            copies.append(ShardCopy(worker, files, report, self.get_listing_digest(worker), schema_paths, lacks_marker))
+            inventory = self.file_inventories.get(worker)
+            lacks_marker = inventory is not None and not inventory.is_marked
+            marker = (inventory.marker_key, inventory.marker_time_ns) if inventory else ("", 0)
+            digest = self.get_listing_digest(worker)
+            copies.append(ShardCopy(worker, files, report, digest, schema_paths, lacks_marker, *marker))
         verifier = ShardVerifier(self._shards[name], root_files := self.get_root_files(name), copies, self.catalog)
         if root_files:
             return verifier.verify_root_shard(ChainMap(self.root_hashes, self._root_failures))

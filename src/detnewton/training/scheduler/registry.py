@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.file_summaries import is_written_before
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import (
     RegistrationContext,
@@ -59,12 +60,18 @@ class ShardRegistry:
         item = self.registrations.get(shard)
         return item if item and item.confirmed_revision >= self.context.request_revision else None
 
-    def find_other_cycle_path(self, shard: str, files: list[FileEntry], listing_digest: str) -> str | None:
-        """Return one of `files` that was registered for another logical time of the snapshot's name."""
-        keys = self.context.other_cycle_keys.get(self._catalog.snapshot, {}).get(shard)
-        if not keys:
-            return None
-        return next((file.path for file in files if listing_digest in keys or compute_file_key(file) in keys), None)
+    def describe_other_cycle_file(
+        self, shard: str, files: list[FileEntry], listing_digest: str, marker_key: str, marker_time_ns: int
+    ) -> str | None:
+        """Name one of `files`, or their marker, if it belongs to another logical time of the snapshot's name."""
+        snapshot = self._catalog.snapshot
+        keys = self.context.other_cycle_keys.get(snapshot, {}).get(shard, frozenset())
+        is_same_listing = listing_digest.removesuffix(marker_key) in keys  # Release 0.5.0 stored only that.
+        for file in files if keys else ():
+            if is_same_listing or compute_file_key(file) in keys:
+                return f"the file {file.path}"
+        is_early = is_written_before(marker_time_ns, self.context.earliest_write_times.get(snapshot, 0))
+        return "the marker" if is_early or marker_key in keys else None
 
     def record_listing(
         self, shard: str, files: list[FileEntry], listing: ShardRegistration, has_standby_copy: StandbyQuery

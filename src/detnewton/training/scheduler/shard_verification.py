@@ -42,6 +42,9 @@ class ShardCopy(NamedTuple):
     """Those of its inventory, if this is the newest snapshot."""
     lacks_marker: bool
     """The worker has listed its disk, and found no marker."""
+    marker_key: str = ""
+    marker_time_ns: int = 0
+    """As in `FileInventory`."""
 
 
 @dataclass
@@ -137,23 +140,26 @@ class ShardVerifier:
         verification, name = self._verification, self._shard.shard
         designated = next((copy for copy in self._copies if copy.worker.is_designated), None)
         is_listed = bool(designated and designated.listing_digest and designated.worker not in verification.rejections)
-        old_path = designated and registry.find_other_cycle_path(name, designated.files, designated.listing_digest)
+        old_file = designated and registry.describe_other_cycle_file(
+            name, designated.files, designated.listing_digest, designated.marker_key, designated.marker_time_ns
+        )
 
         def has_standby_copy(paths: Set[str]) -> bool | None:
             if any(file.path in paths for copy in self._copies if copy.worker.is_connected for file in copy.files):
                 return True
             return None if is_standby_unlisted() else False
 
-        if designated and is_listed and not old_path:
+        if designated and is_listed and not old_file:
             listing = ShardRegistration(designated.worker.name, designated.listing_digest, designated.report.files)
+            listing = replace(listing, marker_key=designated.marker_key)
             registry.record_listing(name, designated.files, listing, has_standby_copy)
         if registration := registry.get_registration(name):
             verification.expected_fingerprints, verification.lister = registration.fingerprints, registration.worker
             if not registry.has_exact_sizes:
-                self._reject_deleted_files(registration, designated, is_listed and not old_path)
-        elif designated and old_path:
+                self._reject_deleted_files(registration, designated, is_listed and not old_file)
+        elif designated and old_file:
             self._reject_open_copies(
-                f"shard {name!r}: worker {designated.worker.name!r} still has the file {old_path} of another due time "
+                f"shard {name!r}: worker {designated.worker.name!r} still has {old_file} of another due time "
                 "or logical_time; to train on it anyway, set allow_older (--allow-older)"
             )
         elif name in registry.expired_shards:

@@ -224,7 +224,7 @@ class WindowLister:
         overrides = (item.schedule.override for item in state.models.values())
         markers = self._config.list_markers() | {override.marker for override in overrides if override}
         judge = partial(find_verdict, model, verdicts, spec.settings)
-        check_cycle = partial(describe_other_cycle, model)
+        check_cycle = partial(describe_other_cycle, model, request.pattern, time.time())
         cached = self._catalogs.get_snapshots(spec, marker)
         timeout_seconds = self.durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
         listing: WindowListing

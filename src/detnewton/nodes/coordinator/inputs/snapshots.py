@@ -30,6 +30,7 @@ from detnewton.datasets.manifest import (
     read_manifest_file,
     separate_block_lists,
 )
+from detnewton.datasets.markers import identify_markers
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_array, encode_array_header, encode_value
@@ -38,9 +39,8 @@ from detnewton.formats.settings import DataSettings, ManifestEntry, TrainingSett
 from detnewton.formats.snapshot_pattern import parse_logical_time
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_unordered_snapshots
-from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import SUCCESS_MARKER, parse_file_name
-from detnewton.readers.stores.locations import resolve_uri
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
@@ -235,13 +235,7 @@ class SnapshotInspector:
     def _identify_markers(self, name: str) -> dict[str, tuple[int, int, str]]:
         if parse_logical_time(self._pattern, name) is not None:
             return {}
-        identities, marker = {}, self._marker or SUCCESS_MARKER
-        for prefix, uri in self.location.get_snapshot_uris(name).items():
-            store, directory = resolve_uri(uri)
-            with translate_read_errors(f"marker {directory}/{marker}"):
-                if file := store.find_file(f"{directory}/{marker}"):
-                    identities[prefix] = file.modification_time_ns or 0, file.size, file.version
-        return identities
+        return identify_markers(self.location, name, self._marker or SUCCESS_MARKER)
 
     def _omit_other_weights(
         self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]

@@ -220,7 +220,7 @@ class RetrainRunner:
                 window=window,
                 epoch=term.epoch,
                 registrations=find_registrations(term.state, self._snapshots),
-                registration_context=build_context(term.state, retrain, self._snapshots, is_trusting),
+                registration_context=build_context(term.state, retrain, self._snapshots, is_trusting, time.time()),
                 age_seconds=max(0.0, time.time() - attempt.submitted_at),
                 attempt=attempt.number,
                 review_context=replace(context, suspended_sites=files.listing.spec.suspended_sites),

@@ -1,0 +1,18 @@
+"""Identifies a snapshot's marker files, so that those of two cycles of a recurring name can be told apart."""
+
+from detnewton.datasets.listing import DataLocation
+from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.stores.locations import resolve_uri
+
+
+def identify_markers(
+    location: DataLocation, snapshot: str, marker: str, site: str | None = None
+) -> dict[str, tuple[int, int, str]]:
+    """Return the modification time in nanoseconds, the size and the version of each file `marker`, by root prefix."""
+    identities = {}
+    for prefix, uri in location.get_snapshot_uris(snapshot, site).items():
+        store, directory = resolve_uri(uri)
+        with translate_read_errors(f"marker {directory}/{marker}"):
+            if file := store.find_file(f"{directory}/{marker}"):
+                identities[prefix] = file.modification_time_ns or 0, file.size, file.version
+    return identities
