@@ -256,3 +256,22 @@ def test_marker_of_the_previous_cycle_does_not_complete_a_half_written_shard():
         writer.deliver_files(shard)
     cluster.run_attempt()
     assert cluster.publication_count == 2
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_request_after_a_restore_lowers_the_coverage_only_if_a_shard_was_corrected(is_corrected):
+    cluster = DiskCluster(writer := Writer(0))
+    for shard in SHARDS:
+        writer.create_files(shard)
+        writer.deliver_files(shard)
+    cluster.fire_schedule(1)
+    cluster.run_attempt()
+    cluster.state = replace(cluster.state, registrations={})  # As after a restore, or an expiry.
+    writer.dead_workers.add(SHARDS[-1])
+    if is_corrected:
+        writer.create_files(SHARDS[0], indices=[0])
+        writer.deliver_files(SHARDS[0])
+    cluster.submit_retrain()
+    cluster.run_attempt()
+    assert cluster.retrain.attempt.state == ("published" if is_corrected else "failed")
+    assert cluster.publication_count == 1 + is_corrected

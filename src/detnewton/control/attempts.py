@@ -21,6 +21,7 @@ from detnewton.control.recurring_names import describe_earlier_files, record_new
 from detnewton.control.registrations import record_trained_files
 from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import Attempt, ClusterState, FileSet, Interruption, Origin, Publication, Retrain
+from detnewton.formats.content_digests import has_changed_shard
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, Outcome, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.formats.snapshot_pattern import parse_logical_time
@@ -196,8 +197,8 @@ def _must_keep_coverage(retrain: Retrain, served: Publication) -> bool:
     earlier_keys = earlier_files.window_keys if earlier_files else {}
     has_same_keys = all(earlier_keys.get(name, key) == key for name, key in files.window_keys.items())
     is_correction = files.snapshot_key != served.snapshot_key or not has_same_keys
-    if (result := retrain.result) and result.content_digest and not result.shard_errors:
-        is_correction |= retrain.attempt.content_digest != result.content_digest
+    if retrain.result:
+        is_correction |= has_changed_shard(retrain.result.content_digest, retrain.attempt.content_digest)
     return retrain.attempt.origin is Origin.RETURNED_DATA or not is_correction
 
 

@@ -105,7 +105,6 @@ def read_version(client):
         return client.get_model().version
 
 
-@expect_known_issue("the files of a partial model are not compared without a root")
 def test_correction_of_a_partial_model_may_lower_its_coverage(tmp_path):
     write_snapshot(tmp_path / "small", {"small.parquet": build_columns(300) | {"label": np.full(300, np.nan)}})
     write_snapshot(tmp_path / "large", {"large.parquet": build_columns(5000)})
@@ -119,7 +118,7 @@ def test_correction_of_a_partial_model_may_lower_its_coverage(tmp_path):
         assert client.get_model().missing_shards == ["small"]
         write_snapshot(tmp_path / "large", {"large.parquet": build_columns(4000)})
         status = run_retrain(client, "hour", timeout_seconds=60)
-        check_expectation(client.get_model().row_count == 4000, status.reason)
+        assert client.get_model().row_count == 4000, status.reason
 
 
 @pytest.mark.parametrize(

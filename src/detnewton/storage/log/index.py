@@ -85,6 +85,7 @@ class VersionIndex:
         self.state_path = self.path / "state"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
+        self.spare_path = self.path / "spare"
         self.versions_path = self.path / "versions"
         self._outcomes_path = self.path / "outcomes"
         self._temporary_directory = self.path / "incoming"

@@ -41,7 +41,7 @@ class Archive:
         """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
         self.document_blobs: Mapping[str, bytes] = {}
         """The root and the documents that the follower holds, from which even a single replica repairs its files."""
-        self._spare_documents = SpareDocuments(self.index.path / "spare")
+        self._spare_documents = SpareDocuments(self.index.spare_path)
 
     async def hold_document_blobs(self, blobs: Mapping[str, bytes]) -> None:
         if not self.peers:

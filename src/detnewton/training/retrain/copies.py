@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.content_digests import compute_content_digest
 from detnewton.formats.fingerprints import combine_fingerprints
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.settings import TimingSettings
@@ -195,8 +196,7 @@ class CopyCheck:
 
     def compute_content_digest(self) -> str:
         """Return a digest of the files' content that only workers have stated, or "" if there is none."""
-        contents = [comparison.list_worker_fingerprints() for comparison in self.comparisons]
-        return compute_digest(encode_value(contents))[:32] if any(contents) else ""
+        return compute_content_digest([comparison.list_worker_fingerprints() for comparison in self.comparisons])
 
     def is_content_confirmed(self) -> bool:
         """Return whether every registration defines its shard's files, and has lost none."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.block_lists import select_regions
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.content_digests import WorkerFingerprints
 from detnewton.formats.fingerprints import get_byte_count
 from detnewton.formats.registrations import needs_registration
 from detnewton.formats.splits import FileEntry, Split
@@ -196,14 +197,15 @@ class SnapshotComparison:
         known = verification.files.get(file.path)
         return bool(known and known.fingerprint == file.fingerprint and file.path not in verification.deleted_paths)
 
-    def list_worker_fingerprints(self) -> list[tuple[str, str]]:
-        """Return the sorted paths and fingerprints that only workers have stated, whether or not they are confirmed."""
-        fingerprints: dict[str, str] = {}
+    def list_worker_fingerprints(self) -> WorkerFingerprints:
+        """Return the fingerprints that only workers have stated, whether or not they are confirmed."""
+        shards = {}
         for name in self._worker_shards:
             files = self.verifications.get(name, _NO_VERIFICATION).files
             registration = self.registry.registrations.get(name)
-            fingerprints |= registration.fingerprints if registration else {p: f.fingerprint for p, f in files.items()}
-        return sorted(fingerprints.items())
+            fingerprints = registration.fingerprints if registration else {p: f.fingerprint for p, f in files.items()}
+            shards[name] = sorted(fingerprints.items()) if all(fingerprints.values()) else []
+        return shards
 
     def has_other_byte_counts(self, table: SnapshotTable) -> bool:
         """Return whether `table` has the byte count of a root file that contradicts a verified copy."""
