@@ -2,12 +2,16 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
 from detnewton.formats.reports import RetrainState
+from detnewton.storage.backup.operations import _create_history
 from detnewton.storage.log.entry import build_round_entry
 from detnewton.storage.log.index import VersionIndex
-from testing.commands import run_audit, run_command
+from testing.commands import COMMAND, run_audit, run_command, run_successfully
 from testing.http import send_request
 from testing.retrains import publish_snapshot
 from testing.snapshot_files import write_snapshots
@@ -97,3 +101,14 @@ def test_restore_requires_the_version_that_readers_have_seen(tmp_path):
     assert result.returncode == 2
     assert "--minimum-version" in result.stderr
     assert not (tmp_path / "restored").exists()
+
+
+def test_replica_refuses_the_directory_of_an_interrupted_restore(tmp_path):
+    with PortReservations() as ports:
+        run_successfully("init", tmp_path, "--replica", f"{HOST}:{ports.reserve_free_port()}", "--data", tmp_path)
+        [replica] = load_config(tmp_path / "deployment.toml").coordinators
+        command = [*COMMAND, "coordinator", "--config", tmp_path / "deployment.toml", "--name", replica.name]
+        with _create_history(replica.data_directory):
+            result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2
+    assert "holds an unfinished restore" in result.stderr

@@ -20,7 +20,7 @@ from testing.retrains import publish_snapshot
 from testing.shards import write_shards
 from testing.snapshot_files import write_snapshots
 from testing.waiting import wait_until
-from tests.storage.replicas import FENCE, append_id_model, build_commit, flip_byte, publish_versions
+from tests.storage.replicas import FENCE, append_id_model, build_commit, flip_byte, publish_versions, read_documents
 
 MODEL_NAMES = ("default", "second", "third")
 VERSION_COUNT = 14
@@ -82,6 +82,24 @@ async def test_intact_versions_survive_seeded_damage(start_replicas, tmp_path, s
     chain = [encoded.entry for encoded in offline.iterate_chain(offline.open_indexes(restored.data_directory))]
     for parent, entry in zip([None, *chain], chain[:-1], strict=False):
         check_entry(entry, parent, lambda version: chain[version - 1])
+
+
+async def test_start_with_a_corrupt_state_hides_no_version_behind_a_damaged_entry(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    await publish_versions(replica, 5)
+    await replica.log.save_documents({"queue": b"retrain"}, FENCE)
+    await replica.stop()
+    flip_byte(replica.index.state_path)
+    flip_byte(replica.index.get_entry_path(3))
+    VersionIndex(replica.data_directory).open_for_writing()
+
+    with pytest.raises(DetnewtonError):
+        create_backup(replica.data_directory, tmp_path / "refused")
+    assert create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True).version == 5
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 0)
+    (restored,) = await start_replicas(1, name="restored")
+    assert [bool(await restored.log.read_version(version)) for version in range(1, 6)] == [1, 1, 0, 1, 1]
+    assert await read_documents(restored) == {"queue": b"retrain"}
 
 
 async def test_disk_without_an_intact_entry_is_refused(start_replicas, tmp_path):

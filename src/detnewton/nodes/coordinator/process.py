@@ -21,6 +21,7 @@ from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.predecessors import read_predecessors
 from detnewton.security.tls import create_server_context
+from detnewton.storage.backup.operations import check_restore_finished
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.log.replica_list import ReplicaList
 from detnewton.storage.log.service import History
@@ -55,6 +56,7 @@ async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool
 async def open_replica(config: DeploymentConfig, name: str, config_path: Path | None = None) -> AsyncIterator[Replica]:
     """Open the replica's files and serve HTTP. It recovers and takes part in the cluster during `Replica.run`."""
     identity = config.get_coordinator(name)
+    check_restore_finished(identity.data_directory)
     host, port = identity.get_listen_address()
     credentials = load_replica_credentials(config.security, name)
     ssl_context = create_server_context(credentials.tls, host)

@@ -24,9 +24,10 @@ from detnewton.storage.log.entry import (
     build_republish_entry,
 )
 from detnewton.storage.log.index import HISTORY_DIRECTORY_NAME, VersionIndex
-from detnewton.storage.log.offline import open_indexes
+from detnewton.storage.log.offline import check_last_entry_reachable, open_indexes
 
 MAX_VERSION_GAP = 100_000
+_INCOMPLETE_PREFIX = "incomplete-"
 _STALE_SOURCE_HINT = (
     "start the replicas and back up a ready one, or back up a directory that contains the data directories of all "
     "stopped replicas. To accept the loss of later changes, pass --allow-stale"
@@ -105,9 +106,19 @@ def restore_backup(
         return _build_report(target, omissions)
 
 
+def check_restore_finished(data_directory: Path) -> None:
+    """Refuse the directory of a running or interrupted restore, which would otherwise look like a new replica's."""
+    if any(data_directory.glob(f"{_INCOMPLETE_PREFIX}*")) and not (data_directory / HISTORY_DIRECTORY_NAME).exists():
+        raise InputError(
+            f"{data_directory} holds an unfinished restore: wait for it, or empty the directory and restore again"
+        )
+
+
 def _open_sources(directory: Path, skips_damaged: bool) -> list[VersionIndex]:
     try:
         sources = open_indexes(directory, rebuilds_state=skips_damaged)
+        if not skips_damaged:
+            check_last_entry_reachable(sources)
     except CorruptFileError as error:
         raise CorruptFileError(f"{error}; {OPTION_HINT}") from error
     if not any(source.state.version or source.state.head.sequence_number for source in sources):
@@ -120,7 +131,8 @@ def _has_guessed_head(sources: Sequence[VersionIndex]) -> bool:
     newest = max(sources, key=lambda source: (source.state.version, source.state.head.sequence_number))
     with suppress(CorruptFileError):
         newest.read_state()
-        return False
+        if newest.recover_state().version >= newest.state.version:
+            return False
     return sum(head.sequence_number == newest.state.head.sequence_number for head in find_heads(newest.blobs)) > 1
 
 
@@ -135,7 +147,7 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
     if data_directory.exists() and not _is_empty_directory(data_directory):
         raise InputError(f"{data_directory} exists and is not an empty directory")
     create_directory(data_directory)
-    with tempfile.TemporaryDirectory(prefix="incomplete-", dir=data_directory) as temporary_directory:
+    with tempfile.TemporaryDirectory(prefix=_INCOMPLETE_PREFIX, dir=data_directory) as temporary_directory:
         # Deeper than `open_indexes` searches, so that an interrupted copy is never taken for a history.
         target = VersionIndex(Path(temporary_directory, "copy", "replica"))
         target.open_for_writing()

@@ -41,12 +41,13 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
 
 
 def _rebuild_state(index: VersionIndex) -> IndexState:
-    """The state ends before a damaged entry if it is derived from the entries, so extend it to the last file."""
+    """Extend the state to the last file. One that was ever derived from the entries ends before a damaged entry."""
     state = index.recover_state()
+    version = _find_last_version(index)
     with suppress(CorruptFileError):
         index.read_state()
-        return state
-    version = max((int(path.name) for path in index.versions_path.glob("[0-9]" * 12)), default=0)
+        if state.version >= version:
+            return state
     digest, heads = None, [Head()]
     with suppress(CorruptFileError):
         digest = (last := index.read_entry(version)).digest
@@ -55,6 +56,19 @@ def _rebuild_state(index: VersionIndex) -> IndexState:
     heads += [head for head in find_heads(index.blobs) if head.version == version and digest in (None, head.digest)]
     # The newest root may be unconfirmed, but an older one may lack a confirmed write.
     return replace(state, version=version, digest=digest, head=heads[-1])
+
+
+def check_last_entry_reachable(indexes: Sequence[VersionIndex]) -> None:
+    """Raise `CorruptFileError` if every state ends before a damaged entry that committed ones follow."""
+    last_version = max(map(_find_last_version, indexes), default=0)
+    if all(index.state.version < last_version for index in indexes):
+        version = max((index.recover_state().version for index in indexes), default=0)
+        if version < last_version:
+            raise CorruptFileError(f"the entry of version {version + 1} of {last_version} is missing or altered")
+
+
+def _find_last_version(index: VersionIndex) -> int:
+    return max((int(path.name) for path in index.versions_path.glob("[0-9]" * 12)), default=0)
 
 
 def _find_indexes(directory: Path, prefix: str) -> list[VersionIndex]:
