@@ -282,6 +282,18 @@ SCENARIOS = {
         4,
         OrderedWorld,
     ),
+    "ordered confirmations": Scenario(
+        [*TWO_HOURS, call("submit", "hour-2", l2=1.0), FINISH],
+        [
+            *(call("republish", index, is_delayed=True) for index in (0, 1)),
+            *(call("submit", "hour-2", l2=1.0, **options) for options in ({"has_revision": False}, {})),
+            call("submit", "hour-2", l2=1.0, allows_older=True),
+            *(call("submit", f"hour-{hour}", allows_older=True, is_delayed=True) for hour in (1, 2)),
+            FINISH,
+        ],
+        4,
+        OrderedWorld,
+    ),
     "ordered snapshots": Scenario(
         [*FIRST_HOUR, call("write_files", "hour-3"), call("set_schedule", True)],
         [

@@ -125,8 +125,11 @@ DEFECTS = {
         "write order",
     ),
     "a delayed request replaces a later repetition": (
-        ordering._iterate_replaced_requests, "publication.snapshot == snapshot", "False", "ordered repetitions",
+        ordering._iterate_served_request, "publication.snapshot == snapshot", "False", "ordered repetitions",
         "write order",
+    ),
+    "a delayed revert undoes a repetition with allow_older": (
+        publication.confirm_request, "if retrain.allows_older:", "if False:", "ordered confirmations", "write order",
     ),
     "a delayed request is refused after one for an older snapshot": (
         ordering._iterate_replaced_requests, "other.allows_older or", "True or", "ordered snapshots", "write order",

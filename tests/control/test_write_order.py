@@ -2,7 +2,7 @@
 
 import pytest
 
-from detnewton.control.commands import OperatorDecision, PublishVersion
+from detnewton.control.commands import OperatorDecision, PublishVersion, RecordContent
 from detnewton.formats.reports import RetrainState
 from tests.control.ordered_world import OrderedWorld
 from tests.control.world import World
@@ -103,3 +103,41 @@ def test_only_a_promotion_must_keep_the_label(decision):
     assert world.submit("hour-2", label="other", allows_label_change=True) and world.finish()
     source = world.trained[0]
     assert world.send(PublishVersion(decision, source, source.version, 0)) == (decision is OperatorDecision.REVERT)
+
+
+@pytest.mark.parametrize("has_revision", [True, False])
+@pytest.mark.parametrize("is_revert_first", [True, False])
+def test_revert_and_repetition_succeed_in_either_order(world, has_revision, is_revert_first):
+    expected = finish_retrains(world)
+    assert world.submit("hour-2") and world.finish() and world.republish(0, is_delayed=not is_revert_first)
+    assert (retrain_id := world.submit("hour-2", has_revision=has_revision))
+    assert is_revert_first or world.deliver(2), world.refusal
+    assert finish_retrains(world) == expected and world.get_attempt(retrain_id).state == "published"
+
+
+def test_delayed_revert_is_refused_after_a_repetition_with_allow_older(world):
+    assert world.submit("hour-2") and world.finish() and world.republish(0, is_delayed=True)
+    assert world.submit("hour-2", allows_older=True)
+    assert not world.deliver(2) and "delayed copy" in world.refusal
+
+
+def test_delayed_revert_to_other_settings_is_refused_after_a_repetition(world):
+    assert world.submit("hour-1", l2=1.0) and world.finish() and world.republish(0, is_delayed=True)
+    assert world.submit("hour-1", l2=1.0)
+    assert not world.deliver(2) and "delayed copy" in world.refusal
+
+
+@pytest.mark.parametrize("allows_older", [False, True])
+def test_repetition_that_waits_for_the_workers_refuses_a_delayed_revert_only_with_allow_older(allows_older):
+    world = World()
+
+    def record_content(retrain_id):
+        world.apply(RecordContent(retrain_id, world.get_attempt(retrain_id).number, "content", world.state.revision))
+
+    for name in "hour-1", "hour-2":
+        record_content(world.submit(name))
+        assert world.finish()
+    assert world.republish(0, is_delayed=True)
+    record_content(retrain_id := world.submit("hour-2", allows_older=allows_older))
+    assert world.get_attempt(retrain_id).state == "published"
+    assert world.deliver(2) != allows_older

@@ -15,7 +15,7 @@ from detnewton.control.errors import ApiError
 from detnewton.control.publication import find_source_retrain
 from detnewton.control.requests import compute_manifest_digest
 from detnewton.control.schedule import compute_override_digest
-from detnewton.control.state import ClusterState, Origin, Retrain, ScheduleState
+from detnewton.control.state import ClusterState, Origin, Retrain, ScheduleState, SnapshotId
 from detnewton.formats.reports import RetrainState
 
 _UNKNOWN_REVISION = -1
@@ -126,6 +126,8 @@ def _iterate_model_changes(
     old_version, new_version = (model.publication and model.publication.version for model in (old, new))
     if (old_version, old.newest_times) != (new_version, new.newest_times):
         yield Change(old.service_revision, _describe_publication(before, name))
+        if new.publication:
+            yield from _iterate_served_request(before, name, new.publication.snapshot, new.publication.retrain_id)
     changed = [retrain for key, retrain in after.retrains.items() if retrain is not before.retrains.get(key)]
     for retrain in changed:
         yield from _iterate_retrain_changes(before, retrain, has_revision)
@@ -139,7 +141,7 @@ def _iterate_model_changes(
 def _describe_publication(state: ClusterState, name: str) -> str:
     if name in state.deletion_revisions and name not in state.models:
         return f"model {name!r} has been deleted"
-    return f"the published version of model {name!r} has changed"
+    return f"the published version of model {name!r} has changed or been confirmed"
 
 
 def _find_last_write_revision(state: ClusterState, name: str) -> int:
@@ -208,6 +210,13 @@ def _iterate_replaced_requests(before: ClusterState, new: Retrain, has_revision:
         yield Change(model.decision_revision, description)
     if admission.describe_rollback(model, snapshot):
         yield Change(model.service_revision, description)
-    elif (publication := model.publication) and publication.snapshot == snapshot and publication.retrain_id != new.id:
+    yield from _iterate_served_request(before, name, snapshot, new.id)
+
+
+def _iterate_served_request(before: ClusterState, name: str, snapshot: SnapshotId, retrain_id: str) -> Iterator[Change]:
+    """Yield the last request for the model in service, if `retrain_id` trains its snapshot with other settings."""
+    publication = before.get_model(name).publication
+    if publication and publication.snapshot == snapshot and publication.retrain_id != retrain_id:
         served = before.retrains.get(publication.retrain_id)
-        yield Change(max(publication.request_revision, served.request_revision if served else 0), description)
+        revision = max(publication.request_revision, served.request_revision if served else 0)
+        yield Change(revision, _describe_publication(before, name))

@@ -205,9 +205,8 @@ def _confirm_publication(draft: StateDraft, retrain: Retrain, command: SubmitRet
     if not (retrain.request.publish and publication and publication.retrain_id == retrain.id):
         return
     if not is_confirmed_since(command.revision, retrain.request_revision):
-        draft.update_model(retrain.request.model, service_revision=(revision := draft.advance_revision()))
         record_attempt_sampling(draft, retrain.request, retrain.attempt)
-        retrain = draft.update_retrain(retrain.id, request_revision=revision)
+        retrain = draft.update_retrain(retrain.id, request_revision=draft.advance_revision())
         permissions = {"allows_older": command.allows_older, "allows_label_change": command.allows_label_change}
         confirm_request(draft, replace(retrain, **permissions))
 
@@ -221,8 +220,7 @@ def record_content(draft: StateDraft, command: RecordContent) -> None:
     if is_settled(draft.state, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))
         record_trained_files(draft, retrain)
-        if retrain.request.publish and result.state is RetrainState.PUBLISHED:  # Like any repetition, it confirms it.
-            draft.update_model(retrain.request.model, service_revision=draft.advance_revision())
+        if retrain.request.publish and result.state is RetrainState.PUBLISHED:
             record_attempt_sampling(draft, retrain.request, result)
 
 
