@@ -26,6 +26,8 @@ class ScheduleWorld(World):
 
     def __init__(self, pattern="hour-%H", **settings):
         super().__init__(hours=())
+        self.is_clock_confirmed = False
+        """Whether a majority of the replicas agrees with `now`."""
         self.configure_schedule(pattern, **settings)
 
     def _check_publication(self, *_):
@@ -45,6 +47,7 @@ class ScheduleWorld(World):
         if writes_files:
             self.write_files(request.snapshot.name)
         listed = DueListing(request.compute_id(), self.list_files(request.snapshot.name), started_at=self.now)
+        listed = listed._replace(confirmed_time=self.now if self.is_clock_confirmed else None)
         self.now += listing_seconds
         self.apply(due_listings={DEFAULT_MODEL: listed})
         return listed.retrain_id

@@ -1,13 +1,9 @@
 """Open bugs of the control plane: retrains and schedules that make no progress."""
 
-from contextlib import suppress
-
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control import commands
-from detnewton.control.errors import ApiError
 from detnewton.nodes.coordinator.reporting.status import compute_max_age_seconds
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import CONFIG, ROUND, World
 
 
@@ -25,15 +21,6 @@ def test_revert_keeps_the_rounds_of_a_running_retrain():
     check_expectation(len(attempt.rounds) == 1, attempt.reason)
 
 
-@expect_known_issue("in the first cycle, a clock that was ahead equals one that is now behind")
-def test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead():
-    world = ScheduleWorld()
-    assert [world.publish_due_time(hour) for hour in (1, 8)] == ["hour-01", "hour-08"]
-    with suppress(ApiError):
-        world.publish_due_time(3)
-    check_expectation(world.get_served_snapshot() == "hour-03", world.get_served_snapshot())
-
-
 @expect_known_issue("a disabled schedule of an unconfigured model does not count as periodic")
 def test_model_whose_schedule_was_disabled_through_the_api_has_a_maximum_age():
     world = World()
@@ -44,14 +31,3 @@ def test_model_whose_schedule_was_disabled_through_the_api_has_a_maximum_age():
     assert world.send(commands.SetSchedule("other", ScheduleSettings(enabled=False)))
     max_age_seconds = compute_max_age_seconds(CONFIG, world.state, "other")
     check_expectation(max_age_seconds == expected, max_age_seconds)
-
-
-@expect_known_issue("a clock that is behind equals one that was ahead")
-def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped():
-    world = ScheduleWorld()
-    for hour in [*range(32), 33, 34]:
-        world.publish_due_time(hour)
-    assert world.get_served_snapshot() == "hour-10"
-    with suppress(ApiError):
-        world.publish_due_time(32)
-    check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())

@@ -172,6 +172,7 @@ def test_waiting_retrain_of_a_leader_whose_clock_was_ahead_never_publishes():
 
 def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead():
     world = publish_scheduled_hour(365 * 24 + 3)
+    world.is_clock_confirmed = True
     assert [world.publish_due_time(hour) for hour in (4, 5)] == ["hour-04", "hour-05"]
 
 
@@ -185,6 +186,7 @@ def test_schedule_publishes_only_new_files_after_a_clock_that_was_ahead(pattern,
     world.fire_due_time(24 + offset_hours)
     if state != "running":
         assert world.finish() and (state == "published" or world.republish(-1))
+    world.is_clock_confirmed = pattern != "latest"
     retrain_id = world.fire_due_time(25, writes_files=False)
     assert not world.finish() and "still has the files" in world.get_attempt(retrain_id).reason
     world.write_files(world.state.retrains[retrain_id].request.snapshot.name)
@@ -201,6 +203,30 @@ def test_leader_whose_clock_is_behind_publishes_no_earlier_hour(published_hours,
     world.state = replace(world.state, models={"default": forget_due_times(world.state.get_model("default"))})
     with pytest.raises(ApiError, match="is older than"):
         world.fire_due_time(hour)
+
+
+@pytest.mark.parametrize("hour", [32, 8, -16])
+def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped(hour):
+    world = ScheduleWorld()
+    for published_hour in [*range(32), 33, 34]:
+        world.publish_due_time(published_hour)
+    world.state = replace(world.state, models={"default": forget_due_times(world.state.get_model("default"))})
+    with pytest.raises(ApiError, match="'hour-08' is older than 'hour-10'"):
+        world.fire_due_time(hour)
+
+
+def test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead():
+    world = ScheduleWorld()
+    assert [world.publish_due_time(hour) for hour in (1, 8)] == ["hour-01", "hour-08"]
+    world.is_clock_confirmed = True
+    assert [world.publish_due_time(hour) for hour in range(3, 10)] == [f"hour-0{hour}" for hour in range(3, 10)]
+
+
+def test_schedule_without_a_confirmed_clock_continues_when_the_name_in_service_is_due():
+    world = publish_scheduled_hour(365 * 24 + 3)
+    with pytest.raises(ApiError, match="--allow-older"):
+        world.fire_due_time(26)
+    assert [world.publish_due_time(hour) for hour in (27, 28)] == ["hour-03", "hour-04"]
 
 
 def forget_due_times(model):

@@ -6,11 +6,12 @@ the clock was corrected, every due time was refused as older. Release 0.4.0 had 
 **Cause.** A recurring name has its time from the leader's clock, and that time was final.
 
 **Fix.** If the schedule has submitted the retrain in service at a time that is yet to come, a due time lowers the recorded time to just below its
-own. The current clock may be behind instead, so this applies only if the due name must wait for new files, or recurs before the recorded time.
+own. The current clock may be behind instead, so this applies only to the name in service, or if
+[a majority's clocks confirm it](clock-behind-publishes-earlier-hour.md).
+
+**Failed attempt.** The first fix used no other clock. It left a pattern's first cycle stopped, and let a clock that was behind publish an earlier hour.
 
 **Test.** The three tests from `test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead` on, in
-`tests/control/test_recurring_names.py`.
+`tests/control/test_recurring_names.py`, and `test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead` there.
 
-**Cost.** During a pattern's first cycle, a clock that was ahead by less than a cycle stops the schedule until that time, and `status` says why. A
-clock that is behind can publish the files of an earlier hour, if the schedule has not trained on them before; the next correct due time replaces
-them.
+**Cost.** With one replica, the schedule stops for at most one cycle, and `status` says why.

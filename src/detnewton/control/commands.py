@@ -58,6 +58,8 @@ class FireSchedule(msgspec.Struct, frozen=True):
     listing: Listing
     due_time: float | None
     """None for an overdue snapshot, which uses up no due time."""
+    confirmed_time: float | None = None
+    """An upper bound on the Unix time. None unless the clocks of a majority, with a peer's, agree with the leader's."""
 
 
 class StartFollowUp(msgspec.Struct, frozen=True):

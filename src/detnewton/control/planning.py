@@ -34,6 +34,8 @@ class DueListing(NamedTuple):
     discovery: Discovery | None = None
     started_at: float | None = None
     """The Unix time of that call. For `deadline_seconds`, its due time fires even after the interval has ended."""
+    confirmed_time: float | None = None
+    """See `FireSchedule`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,7 +62,7 @@ def plan_commands(
         is_expired = now - started_at > config.timing.deadline_seconds
         due = find_due_retrain(state, config, name, listed.discovery, now if is_expired else started_at)
         if due is not None and due.request.compute_id() == listed.retrain_id:
-            planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time))
+            planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time, listed.confirmed_time))
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]

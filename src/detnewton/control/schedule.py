@@ -19,7 +19,7 @@ from detnewton.control.commands import (
 )
 from detnewton.control.draft import StateDraft, is_confirmed_since
 from detnewton.control.errors import ApiError
-from detnewton.control.order import find_last_occurrence, parse_snapshot
+from detnewton.control.order import parse_snapshot
 from detnewton.control.outcomes import interrupt_attempt, restore_result
 from detnewton.control.requests import build_retrain, enqueue_retrain
 from detnewton.control.state import (
@@ -157,7 +157,7 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     if _needs_attempt(previous, command.listing) if previous else not retrain.cancelled_revision:
         _check_label(draft, request.model)
         _end_premature_retrains(draft, retrain)
-        _discard_future_time(draft, request)
+        _discard_future_time(draft, request, command.confirmed_time)
         admission.check_admission(draft.state, retrain)
         _end_outdated_retrains(draft, retrain)
         enqueue_retrain(draft, retrain, command.listing)
@@ -184,15 +184,19 @@ def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
         if other.is_runnable and is_unproven and _is_premature(draft, other, due.request):
             reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
             interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
-            fired_times = draft.state.get_model(name).schedule.fired_due_times
-            draft.update_schedule(name, fired_due_times=tuple(time for time in fired_times if time <= draft.now))
+            _discard_future_due_times(draft, name)
 
 
-def _discard_future_time(draft: StateDraft, due: TrainingRequest) -> None:
+def _discard_future_due_times(draft: StateDraft, model_name: str) -> None:
+    fired_times = draft.state.get_model(model_name).schedule.fired_due_times
+    draft.update_schedule(model_name, fired_due_times=tuple(time for time in fired_times if time <= draft.now))
+
+
+def _discard_future_time(draft: StateDraft, due: TrainingRequest, confirmed_time: float | None) -> None:
     """Let `due` follow a recurring name that has its time from a clock that was ahead.
 
-    The current clock may be behind instead. So `due` must not be the occurrence of its name that precedes the one in
-    service, unless it has to wait for new files.
+    The current clock may be behind instead. So other replicas must confirm it, unless `due` has the name in service,
+    whose next files are newer by either clock.
     """
     model, name, time = draft.state.get_model(due.model), due.snapshot.name, due.snapshot.time
     served = draft.state.retrains.get(model.publication.retrain_id) if model.publication else None
@@ -200,10 +204,8 @@ def _discard_future_time(draft: StateDraft, due: TrainingRequest) -> None:
         return
     if not (_is_premature(draft, served, due) and model.publication and served.request.snapshot.time and time):
         return
-    record = model.snapshots.get(name)
-    awaits_files = record is not None and record.time not in (None, time) and bool(record.key or record.previous_key)
-    last_occurrence = find_last_occurrence(due.pattern, name, served.request.snapshot.time.value)
-    if awaits_files or last_occurrence.is_newer_than(due.snapshot):
+    if name == served.request.snapshot.name or (confirmed_time is not None and served.requested_at > confirmed_time):
+        _discard_future_due_times(draft, due.model)
         snapshot = SnapshotId(model.publication.snapshot.name, LogicalTime("", limit := time.value - 1))
         draft.update_model(
             due.model,

@@ -18,6 +18,7 @@ from detnewton.formats.snapshot_pattern import format_snapshot_name
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing import WindowLister, identify_files
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
+from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.schedule import ScheduleRunner
 from detnewton.readers.errors import DataUnavailableError
 from tests.control.schedule_world import compute_unix_time
@@ -52,7 +53,7 @@ class SimulatedLeader(World):
         )
         log = SimpleNamespace(load_resume_state=AsyncMock(side_effect=DetnewtonError))
         self.lister = WindowLister(self.config, log, ListingDelegator(None))
-        self.searching_models, self.problems = set(), {}
+        self.searching_models, self.problems, self.peer_clocks = set(), {}, PeerClocks()
         self.runner = ScheduleRunner(self, DEFAULT_MODEL, self.problems)
 
     async def execute_plan(self, observations, _target):

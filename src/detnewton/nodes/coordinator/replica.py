@@ -4,7 +4,9 @@ import asyncio
 import math
 import time
 from dataclasses import dataclass, field
+from email.utils import parsedate_to_datetime
 from http import HTTPStatus
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -32,10 +34,18 @@ from detnewton.storage.log.version_log import VersionLog
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
 REACHABILITY_PATH = "/peer/v1/coordinator/reachability"
-PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+PEER_TIMEOUT_SECONDS = 1.0
+PEER_TIMEOUT = aiohttp.ClientTimeout(total=PEER_TIMEOUT_SECONDS)
 CONFIRMATION_RETRY_SECONDS = 0.1
+CLOCK_POLL_SECONDS = 1.0
 UNANSWERED_SECONDS = 5.0
 """A leader that renews its lease counts as absent once it has answered no request for its state for this long."""
+
+
+class _PeerResponse(NamedTuple):
+    body: bytes
+    date: str
+    """The HTTP header."""
 
 
 @dataclass(kw_only=True)
@@ -65,6 +75,7 @@ class Replica:
             self.history.open_log(self.consensus.store) as log,
             asyncio.TaskGroup() as tasks,
         ):
+            tasks.create_task(self._poll_peer_clocks())
             tasks.create_task(self._campaign(log))
             name, election = self.identity.name, self.consensus.election
             tasks.create_task(resign_when_isolated(name, self.leader, election, self._fetch_reachability))
@@ -79,6 +90,22 @@ class Replica:
                 await asyncio.sleep(CONFIRMATION_RETRY_SECONDS)
         self.log, self.heartbeats, self.training_dates = log, HeartbeatSender(log), TrainingDateCache(log)
         await self.leader.run(log)
+
+    async def _poll_peer_clocks(self) -> None:
+        """A follower polls too, so that the first due time of its term does not wait for the peers."""
+        while True:
+            names = list(self.consensus.peer_urls)
+            epochs = await asyncio.gather(*map(self._fetch_clock_epoch, names))
+            self.leader.peer_clocks.record_epochs(dict(zip(names, epochs, strict=True)))
+            await asyncio.sleep(CLOCK_POLL_SECONDS)
+
+    async def _fetch_clock_epoch(self, name: str) -> float | None:
+        """Return the peer's Unix time at the local monotonic time 0, or None if it does not answer in time."""
+        start_time = time.monotonic()
+        if (response := await self._request_peer(name, HEALTH_PATH)) is None:
+            return None
+        is_late = time.monotonic() - start_time > PEER_TIMEOUT_SECONDS  # This process was paused meanwhile.
+        return None if is_late else parsedate_to_datetime(response.date).timestamp() - start_time
 
     def require_log(self) -> VersionLog:
         if self.log is None:
@@ -186,8 +213,12 @@ class Replica:
         return {self.identity.name: own} | {name: msgspec.json.decode(body, type=Reachability) for name, body in pairs}
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
+        return response.body if (response := await self._request_peer(name, path)) else None
+
+    async def _request_peer(self, name: str, path: str) -> _PeerResponse | None:
         try:
             async with self.peer_session.get(self.consensus.peer_urls[name] + path, timeout=PEER_TIMEOUT) as response:
-                return await response.read() if response.status == HTTPStatus.OK else None
+                is_ok = response.status == HTTPStatus.OK
+                return _PeerResponse(await response.read(), response.headers["Date"]) if is_ok else None
         except (aiohttp.ClientError, TimeoutError, KeyError):  # The replica may have been removed.
             return None

@@ -25,6 +25,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.snapshot_watch import watch_snapshots
+from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.expected_workers import ExpectedWorkers
 from detnewton.nodes.coordinator.leadership.schedule import run_schedules
 from detnewton.nodes.coordinator.leadership.startup import load_state
@@ -106,6 +107,7 @@ class Leader:
         """Of the current or last term."""
         self.term_starts = ChangeNotifier()
         self.decoder = StateDecoder()
+        self.peer_clocks = PeerClocks()
         self._commit_problem = ""
         self._commit_problem_time = 0.0
         self._commit_delays: dict[str, str] = {}
@@ -209,7 +211,7 @@ class Leader:
         try:
             await self._consensus.read_membership()
             state = await load_state(self._consensus.store, log, leadership.fence, self._config, self.decoder)
-            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self._delegator)
+            term = LeaderTerm(leadership, log, state, self._config, self._metrics, self._delegator, self.peer_clocks)
             self.expected_workers = ExpectedWorkers(self.hub, term)
             await term.execute_plan()
             for worker in self._early_departures:

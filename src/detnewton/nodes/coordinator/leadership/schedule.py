@@ -24,11 +24,13 @@ from detnewton.nodes.coordinator.inputs.ignored_series import find_ignored_snaps
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
 from detnewton.nodes.coordinator.inputs.snapshots import apply_label_marker, create_location
 from detnewton.nodes.coordinator.inputs.storage_timeout import StorageTimeout
-from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm
+from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
 
 logger = logging.getLogger(__name__)
 
 MAX_POLL_SECONDS = 1.0
+MIN_CLOCK_TOLERANCE_SECONDS = 5.0
+"""It exceeds the error of a comparison with a peer's clock."""
 IDLE_SEARCH_COUNT = 20
 """The searches of the root in an interval whose due time has fired."""
 
@@ -93,12 +95,13 @@ class ScheduleRunner:
     async def run_step(self, settings: ScheduleSettings, now: float) -> None:
         term, name, next_due_time = self._term, self._model_name, compute_due_time(settings, now, 1)
         settings = replace(settings, marker=term.config.get_training(name).label_marker or settings.marker)
+        confirmed_time = self._check_clock(settings, now)
         try:
             if (next_snapshot := schedule.name_due_snapshot(settings, next_due_time)) is None:
                 await self._discover_snapshot(settings, now)
             if due := schedule.find_due_retrain(term.state, term.config, name, self._discovery, now):
                 listing = await observe_listing(term, due.request)
-                listed = DueListing(due.request.compute_id(), listing, self._discovery, started_at=now)
+                listed = DueListing(due.request.compute_id(), listing, self._discovery, now, confirmed_time)
                 await term.execute_plan(Observations(due_listings={name: listed}), (name, True))
                 if term.state.get_model(name).schedule.last_retrain_id == listed.retrain_id:
                     fields = {"retrain": listed.retrain_id, "snapshot": due.request.snapshot.name}
@@ -116,6 +119,16 @@ class ScheduleRunner:
             if (problem := str(error) or repr(error)) != self._problems.get(name):
                 logger.warning("the schedule cannot proceed", extra={"model": name, "reason": repr(error)})
             self._problems[name] = problem
+
+    def _check_clock(self, settings: ScheduleSettings, now: float) -> float | None:
+        """Return `FireSchedule.confirmed_time`. Raise `TermEndedError` if a majority has another time than `now`."""
+        tolerance_seconds = max(MIN_CLOCK_TOLERANCE_SECONDS, settings.interval_seconds / 4)
+        if offset_seconds := self._term.peer_clocks.find_offset(tolerance_seconds):
+            raise TermEndedError(
+                f"this replica's clock is {abs(offset_seconds):.0f} s {'ahead of' if offset_seconds > 0 else 'behind'} "
+                f"those of a majority, so it cannot run the schedule of model {self._model_name!r}; synchronize it"
+            )
+        return None if offset_seconds is None else now + tolerance_seconds
 
     def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
         remaining_seconds = compute_due_time(settings, now, 1) - now

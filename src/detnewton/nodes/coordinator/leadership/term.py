@@ -24,6 +24,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.nodes.coordinator.inputs.delegated_listing import ListingDelegator
 from detnewton.nodes.coordinator.inputs.listing import WindowLister
+from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.reporting.retrain_lookup import summarize_round
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.consensus.election import Leadership
@@ -64,6 +65,7 @@ class LeaderTerm:
         config: DeploymentConfig,
         metrics: CoordinatorMetrics,
         delegator: ListingDelegator,
+        peer_clocks: PeerClocks,
     ) -> None:
         self.epoch = leadership.epoch
         self.log = log
@@ -71,6 +73,7 @@ class LeaderTerm:
         """Outside `lock_writes`, it may have a change that is still being saved. Clients are never shown it."""
         self.saved_state = state
         self.config = config
+        self.peer_clocks = peer_clocks
         self.changes = ChangeNotifier()
         self.lister = WindowLister(config, log, delegator)
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
