@@ -36,6 +36,16 @@ def test_pause_keeps_the_interval_by_which_a_model_is_stale():
         assert compute_max_age_seconds(config, world.state, "default") == expected + config.timing.deadline_seconds
 
 
+def test_unconfigured_model_can_be_stale_from_its_first_schedule_until_that_is_deleted():
+    world, pause = World(), ScheduleSettings(enabled=False)
+    assert world.submit("hour-1", model="other") and world.finish()
+    max_age = 60 + CONFIG.timing.deadline_seconds
+    steps = [(pause, None), (ScheduleSettings(enabled=True, interval_seconds=60), max_age), (pause, max_age)]
+    for settings, expected in [*steps, (None, None)]:
+        assert world.send(SetSchedule("other", settings))
+        assert compute_max_age_seconds(CONFIG, world.state, "other") == expected
+
+
 def test_restore_keeps_the_last_failure_although_no_version_follows_it():
     world = World(hours=(1, 2, 3))
     assert world.submit("hour-1") and world.finish()

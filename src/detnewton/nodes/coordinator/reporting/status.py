@@ -310,7 +310,8 @@ def compute_max_age_seconds(config: DeploymentConfig, control: ClusterState, nam
     interval_seconds = schedule.interval_seconds
     if is_plain_pause(schedule):
         interval_seconds = state.stated_interval_seconds or configured.interval_seconds
-    is_periodic = schedule.enabled or name in (DEFAULT_MODEL, *config.models)
+    is_scheduled = schedule.enabled or state.stated_interval_seconds is not None
+    is_periodic = is_scheduled or name in (DEFAULT_MODEL, *config.models)
     return interval_seconds + config.timing.deadline_seconds if is_periodic else None
 
 
