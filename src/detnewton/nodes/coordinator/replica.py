@@ -17,6 +17,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.heartbeats import HeartbeatSender
+from detnewton.nodes.coordinator.inputs.mount_views import MountProbe
 from detnewton.nodes.coordinator.inputs.root_probe import RootProbe
 from detnewton.nodes.coordinator.inputs.snapshots import create_location
 from detnewton.nodes.coordinator.leadership.handover import Reachability, resign_when_isolated
@@ -67,6 +68,7 @@ class Replica:
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
     _root_probe: RootProbe = field(default_factory=RootProbe)
+    _mount_probe: MountProbe = field(default_factory=MountProbe)
 
     async def run(self) -> None:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
@@ -198,11 +200,11 @@ class Replica:
         return None if body is None else msgspec.json.decode(body, type=LiveState)
 
     async def measure_reachability(self, probes_roots: bool) -> Reachability:
-        if not probes_roots:
-            return Reachability(self.leader.list_reachable_workers())
-        location = create_location(self.config.snapshots, suspended_sites=self.get_state().suspended_sites)
-        results = await self._root_probe.probe_roots(location.list_roots())
-        return Reachability(self.leader.list_reachable_workers(), results)
+        state = self.get_state()
+        location = create_location(self.config.snapshots, suspended_sites=state.suspended_sites)
+        results = await self._root_probe.probe_roots(location.list_roots() if probes_roots else ())
+        views = self._mount_probe.probe_views(state, self.config)
+        return Reachability(self.leader.list_reachable_workers(), results, views)
 
     async def _fetch_reachability(self, probes_roots: bool) -> dict[str, Reachability]:
         if not (names := list(self.consensus.peer_urls)):

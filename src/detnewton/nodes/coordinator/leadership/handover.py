@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from detnewton.formats.reports import RetrainState, WorkerState
+from detnewton.nodes.coordinator.inputs.mount_views import MountView
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.storage.consensus.election import Election
@@ -23,6 +24,8 @@ PREVENTIVE_PROBE_COUNT = 30
 """While no rows are missing. By then, the peers' connections to a worker that has failed have timed out too."""
 _SILENCE_GAP_PROBE_COUNT = 15
 """A reconnection interrupts a worker's silence for fewer probes."""
+STALE_PROBE_COUNT = 15
+"""It exceeds the age of every view that `MountProbe` returns, so the leader has measured its own after the peer."""
 
 
 class Reachability(msgspec.Struct, frozen=True):
@@ -32,6 +35,8 @@ class Reachability(msgspec.Struct, frozen=True):
     """`Leader.list_reachable_workers`"""
     roots: list[bool | None] = []
     """`RootProbe.probe_roots`, if the roots were probed."""
+    mount_views: dict[str, MountView] = {}
+    """`MountProbe.probe_views`"""
 
 
 ReachabilityFetcher = Callable[[bool], Awaitable[Mapping[str, Reachability]]]
@@ -70,12 +75,31 @@ class _SilentWorkers:
         return any(last - first >= PREVENTIVE_PROBE_COUNT for first, last in self._silences.values())
 
 
+class _StaleMount:
+    """Finds a peer whose mount has long shown a later state of awaited files, while this replica's has not changed."""
+
+    def __init__(self) -> None:
+        self._lags: dict[str, tuple[MountView, int]] = {}
+        """By key: this replica's view, and the count of consecutive probes at which a peer's was greater."""
+
+    def record_probe(self, own_name: str, replicas: Mapping[str, Reachability]) -> _Successor | None:
+        previous_lags, self._lags, successor = self._lags, {}, None
+        for key, view in replicas[own_name].mount_views.items():
+            name = max(replicas, key=lambda name: replicas[name].mount_views.get(key, view))
+            if replicas[name].mount_views.get(key, view).is_later_than(view):
+                previous_view, probe_count = previous_lags.get(key, (view, 0))
+                self._lags[key] = view, probe_count + 1 if view == previous_view else 1
+                if self._lags[key][1] >= STALE_PROBE_COUNT:
+                    successor = _Successor(name, f"this replica's data root is stale: {name} has later files of {key}")
+        return successor
+
+
 async def resign_when_isolated(
     name: str, leader: Leader, election: Election, fetch_reachability: ReachabilityFetcher
 ) -> None:
     """Runs until it is cancelled. `name` is this replica's. While a handover does not help, the terms grow longer."""
     probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
-    silent_workers = _SilentWorkers()
+    silent_workers, stale_mount = _SilentWorkers(), _StaleMount()
     while True:
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         successor = None
@@ -84,7 +108,11 @@ async def resign_when_isolated(
             replicas = await fetch_reachability(
                 probe_count > 0 or term.lister.is_failing or bool(term.searching_models)
             )
-            successor = _find_successor(name, leader, term, replicas, silent_workers.has_lasting_silence())
+            successor = stale_mount.record_probe(name, replicas) or _find_successor(
+                name, leader, term, replicas, silent_workers.has_lasting_silence()
+            )
+        else:
+            stale_mount = _StaleMount()
         probe_count = probe_count + 1 if successor else 0
         stable_count = 0 if successor else stable_count + 1
         # Each of the other replicas may lead for as long before this one's next term.
