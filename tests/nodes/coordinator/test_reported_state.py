@@ -42,7 +42,7 @@ def test_unconfigured_model_can_be_stale_from_its_first_schedule_until_that_is_d
     max_age = 60 + CONFIG.timing.deadline_seconds
     steps = [(pause, None), (ScheduleSettings(enabled=True, interval_seconds=60), max_age), (pause, max_age)]
     for settings, expected in [*steps, (None, None)]:
-        assert world.send(SetSchedule("other", settings))
+        world.apply(SetSchedule("other", settings, revision=world.state.revision))
         assert compute_max_age_seconds(CONFIG, world.state, "other") == expected
 
 
