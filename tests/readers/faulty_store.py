@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from detnewton.cache.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
-from detnewton.datasets.fingerprint import hash_file
+from detnewton.datasets.fingerprint import compute_sampled_fingerprint, hash_file
 from detnewton.datasets.fingerprint_cache import FingerprintCache
 from detnewton.datasets.listing import DataLocation
 from detnewton.errors import InputError
+from detnewton.formats.fingerprints import SAMPLED_PREFIX
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.worker.verification import SplitVerification
@@ -60,13 +61,16 @@ class FaultyStore(FileStore):
             self.tables[path], self._contents[path] = table, sink.getvalue()
             self.files[path] = DataFile(self, path, sink.tell(), None, FileFormat.PARQUET, '"etag"')
             self.hashes[path] = hash_file(self.files[path])
+        self.sampled_fingerprints = {
+            path: compute_sampled_fingerprint(file, "label") for path, file in self.files.items()
+        }
         byte_ranges._read_footer.cache_clear()
 
     def add_fault(self, kind, name, count=1, file_index=0, row_group=0):
-        """`name` is that of a column, or "footer"."""
+        """`name` is that of a column, "footer" or "magic"."""
         path = list(self.files)[file_index]
-        offset = len(self._contents[path]) - 100
-        if name != "footer":
+        offset = 0 if name == "magic" else len(self._contents[path]) - 100
+        if name not in ("footer", "magic"):
             metadata = pq.read_metadata(io.BytesIO(self._contents[path])).row_group(row_group)
             column = metadata.column(self.tables[path].column_names.index(name))
             offset = column.data_page_offset + column.total_compressed_size // 4
@@ -113,7 +117,7 @@ class Retrain:
     """Fits a model by Newton steps on the pipeline's sums. As the leader does, it allocates a failed split again."""
 
     def __init__(self, worker, slot, names=FEATURE_NAMES, label="label", fingerprint_kind="paged", age=0, priority=0):
-        """`fingerprint_kind` is "paged", "sequential" or None."""
+        """`fingerprint_kind` is "paged", "sequential", "sampled" or None."""
         self.slot, self.failures = slot, []
         self._worker, self._pipeline, self._fingerprint_kind, self._age = worker, worker.pipeline, fingerprint_kind, age
         self._columns = ColumnKey(DataSettings(features=tuple(names), label=label), tuple(names))
@@ -153,6 +157,7 @@ class Retrain:
                 fingerprints = {
                     "paged": f"{hashes.fingerprint} {hashes.block_list}",
                     "sequential": hashes.sequential_fingerprint,
+                    "sampled": SAMPLED_PREFIX + store.sampled_fingerprints[path],
                 }
                 entry = replace(entry, fingerprint=fingerprints[self._fingerprint_kind])
             source = SplitSource(Split(entry), (file,), "hour", self._age, False)

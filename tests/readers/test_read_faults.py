@@ -3,17 +3,25 @@
 import math
 import random
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import numpy as np
 import pytest
 
 from detnewton.cache import pipeline as pipeline_module
+from detnewton.cache.pipeline import ColumnKey, ScanAbortedError
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets import fingerprint
+from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
+from detnewton.loading.feature_names import find_feature_names
 from detnewton.nodes.worker.profiler import Profiler
+from detnewton.readers.content_formats import resolve_part_formats
+from detnewton.readers.names import FileFormat
 from detnewton.readers.parquet import byte_ranges
 from detnewton.readers.stores import downloads
+from testing.waiting import wait_until
 from tests.readers.faulty_store import FEATURE_NAMES, LABEL_NAMES, FaultyStore, Retrain, Worker
 
 MAX_GAP = 1e-12
@@ -176,3 +184,103 @@ def test_file_that_never_decodes_is_invalid(fingerprint_kind):
     retrain = Retrain(worker, "model", fingerprint_kind=fingerprint_kind)
 
     assert retrain.fit_model() is None and isinstance(retrain.failures[-1], InputError)
+
+
+@pytest.mark.parametrize("fingerprint_kind", ["paged", "sequential", "sampled"])
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_pilot_takes_the_chunks_of_an_unfinished_load_only_if_they_are_intact(fingerprint_kind, is_corrupt):
+    """The split's first chunk fits in memory, and its second does not."""
+    worker = Worker(FaultyStore(), 3 * 10**6)
+    retrain = Retrain(worker, "model", fingerprint_kind=fingerprint_kind)
+    retrain.build_sources(is_preload=False)[0].verify_whole_files()
+    fault = worker.store.add_fault("corruption", "x0", int(is_corrupt))
+    worker.pipeline.set_policy(MemoryPolicy.HOLD, slot="model")
+    retrain.allocate_splits()
+    wait_until(lambda: worker.pipeline.get_states("model")[0].needs_memory)
+
+    scan = worker.pipeline.start_scan((), slot="model")
+    row_counts = [rows.row_count for _, _, rows in worker.pipeline.read_resident_chunks(scan)]
+    worker.pipeline.stop_scan(scan)
+
+    assert not fault.count and not worker.pipeline.get_states("model")[0].summary
+    assert bool(row_counts) != is_corrupt
+
+
+def test_corrupt_response_that_decodes_is_detected_with_a_sampled_fingerprint():
+    worker = Worker(FaultyStore())
+    assert Retrain(worker, "narrow", FEATURE_NAMES[:4], fingerprint_kind="sampled").fit_model() <= MAX_GAP
+    fault = worker.store.add_fault("corruption", "x1")
+
+    assert Retrain(worker, "wide", fingerprint_kind="sampled").fit_model() <= MAX_GAP and not fault.count
+
+
+def test_corrupt_response_for_a_sampled_fingerprint_is_read_again():
+    worker = Worker(FaultyStore())
+    fault = worker.store.add_fault("corruption", "label")
+
+    assert Retrain(worker, "model", fingerprint_kind="sampled").fit_model() <= MAX_GAP and not fault.count
+
+
+@pytest.mark.parametrize("name", ["x1", "footer"])
+def test_background_hash_is_not_that_of_a_corrupt_response(name):
+    store, cache = FaultyStore(), FingerprintCache()
+    ((path, file),) = store.files.items()
+    fault, requests = store.add_fault("corruption", name), [FingerprintRequest((file,))]
+
+    wait_until(lambda: cache.poll_results(requests)[0])
+
+    assert cache.poll_results(requests)[0].fingerprint == store.hashes[path].fingerprint and not fault.count
+
+
+def test_reported_hash_is_not_that_of_a_corrupt_preload():
+    worker = Worker(FaultyStore())
+    ((path, file),) = worker.store.files.items()
+    fault, requests = worker.store.add_fault("corruption", "x1"), [FingerprintRequest((file,))]
+    retrain = Retrain(worker, "model")
+    (source,) = retrain.build_sources(is_preload=True)
+    (hashed_file,) = source.start_reading().files
+    list(hashed_file.read_blocks(0, file.size))
+    source.verify_reads(lambda: None)
+
+    wait_until(lambda: worker.fingerprints.poll_results(requests)[0])
+
+    assert worker.fingerprints.poll_results(requests)[0].fingerprint == worker.store.hashes[path].fingerprint
+    assert not fault.count
+
+
+def test_schema_is_read_again_after_a_corrupt_footer():
+    store = FaultyStore()
+    fault = store.add_fault("corruption", "footer")
+
+    names, *_ = find_feature_names(list(store.files.values()), DataSettings(exclude=("converted",)))
+
+    assert names == list(FEATURE_NAMES) and not fault.count
+
+
+def test_corrupt_magic_number_does_not_make_a_part_text():
+    store = FaultyStore()
+    fault, (file,) = store.add_fault("corruption", "magic"), store.files.values()
+
+    assert resolve_part_formats({"part-0": file})["part-0"].format is FileFormat.PARQUET and not fault.count
+
+
+def test_repeated_read_of_a_segment_column_is_compared():
+    """The rows exceed the memory, so the second scan reads the first row group again."""
+    worker = Worker(FaultyStore(), 3 * 10**6)
+    (source,) = Retrain(worker, "model").build_sources(is_preload=False)
+    settings = DataSettings(features=FEATURE_NAMES[:7], segments=("converted",))
+    worker.pipeline.allocate_splits({0: source}, ColumnKey(settings, FEATURE_NAMES[:7]), ["hour"], "model")
+
+    def count_conversions(item):
+        (column,) = item[2].slices[0].segment_columns
+        return sum(np.count_nonzero(column.codes == code) for code, name in enumerate(column.names) if "1" in name)
+
+    def scan_split():
+        return sum(map(count_conversions, worker.pipeline.read_scan(worker.pipeline.start_scan([0], slot="model"))))
+
+    assert scan_split() == sum(table["converted"].to_numpy().sum() for table in worker.store.tables.values())
+    fault = worker.store.add_fault("corruption", "converted")
+    with suppress(ScanAbortedError):
+        scan_split()
+    assert not fault.count
+    assert "changed since they were first read" in str(worker.pipeline.get_states("model")[0].failure)

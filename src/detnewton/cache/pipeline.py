@@ -7,6 +7,7 @@ journal/decisions/split-cache.md. Concurrent retrains each have a slot, and one 
 split.
 """
 
+import copy
 import logging
 import math
 import threading
@@ -47,7 +48,7 @@ from detnewton.cache.split_cache import (
     get_row_key,
     trim_heap,
 )
-from detnewton.errors import InputError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.splits import SplitSize
 from detnewton.loading.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, Segment, summarize_split
 from detnewton.loading.probes import (
@@ -547,7 +548,14 @@ class SplitPipeline:
                     self._update_finished(split)
 
     def read_resident_chunks(self, scan: Scan) -> Iterator[ScanItem]:
-        """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it."""
+        """Yield the primaries' chunks that are in memory, once no more fit. `scan` has no splits, and can stop it.
+
+        The bytes of an unfinished load are verified first. Its chunks are omitted if that fails, or if it has stalled.
+        """
+
+        def check_aborted() -> None:
+            if scan.is_aborted:
+                raise ScanAbortedError
 
         def is_filling() -> bool:
             splits = {split for split in scan.allocation.splits.values() if not split.source.is_speculative}
@@ -559,11 +567,29 @@ class SplitPipeline:
             while not scan.is_aborted and is_filling():
                 self._condition.wait(_DEADLOCK_TIMEOUT_SECONDS)
             splits = (split for split in scan.allocation.splits.values() if not split.source.is_speculative)
-            items = [(split.index, split.source, rows) for split in splits for rows in split.cached.chunks.values()]
+            chunk_indices = {split: list(split.cached.chunks) for split in splits if split.cached.chunks}
+            stalled = {load.cached for load in self._loads if load.is_stalled}
+            # The copies leave `is_passed` to the loads, which continue to add to the same hashes.
+            unverified = {s: copy.copy(s.cached.verification) for s in chunk_indices if not s.cached.summary}
+        for split, verification in unverified.items():
+            is_pending = verification and verification.digest and not verification.is_passed
+            try:
+                if split.cached not in stalled:
+                    split.source._replace(verification=verification if is_pending else None).verify_reads(check_aborted)
+                    continue
+            except DetnewtonError:  # The load reports it when it ends.
+                logger.debug("cannot verify the loaded chunks of %s", split.cached.path, exc_info=True)
+            del chunk_indices[split]
+        with self._condition:
+            items = [
+                (split.index, split.source, split.cached.chunks[index])
+                for split, indices in chunk_indices.items()
+                for index in indices
+                if index in split.cached.chunks
+            ]
         while items and not scan.is_aborted:
             yield items.pop()
-        if scan.is_aborted:
-            raise ScanAbortedError
+        check_aborted()
 
     def _find_chunk(self, scan: Scan) -> tuple[PipelineSplit, int] | None:
         """A split can leave its scan until a chunk is taken, so that waits for its load, unless memory is full."""

@@ -88,8 +88,15 @@ def read_missing_pages(
     file: DataFile, hashes: PageHashes, page_ranges: list[range], report_progress: Callable[[], None]
 ) -> None:
     """Add those of the pages in `page_ranges` to `hashes` that it lacks."""
+    read_hashed_ranges(file, hashes, hashes.list_missing_ranges(page_ranges), report_progress)
+
+
+def read_hashed_ranges(
+    file: DataFile, hashes: PageHashes, ranges: list[tuple[int, int]], report_progress: Callable[[], None]
+) -> None:
+    """Add the byte `ranges` to `hashes`, which compares the pages that it already has."""
     with translate_read_errors(f"file {file.path}"):
-        for start, stop in hashes.list_missing_ranges(page_ranges):
+        for start, stop in ranges:
             byte_count = 0
             for block in file.hash_reads(hashes).read_blocks(start, stop):
                 byte_count += len(block)

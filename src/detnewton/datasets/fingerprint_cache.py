@@ -5,10 +5,12 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from detnewton.datasets.fingerprint import compute_fingerprint, compute_sampled_fingerprint, hash_file, hash_footer
 from detnewton.datasets.snapshots import DataFile
+from detnewton.readers.repeated_reads import read_until_confirmed
 
 HANG_TIMEOUT_SECONDS = 10.0
 """A file whose read makes no progress for this long is reported as stalled, until the read returns."""
@@ -79,9 +81,9 @@ class FingerprintCache:
         self._queue: deque[FingerprintRequest] = deque()
 
     def add_fingerprint(self, file: DataFile, fingerprint: str) -> None:
-        """Record the fingerprint of a file whose load has read every byte."""
+        """Record the fingerprint of a local file whose load has read every byte. One remote read may be corrupt."""
         with self._condition:
-            if self._get_success(request := FingerprintRequest((file,))):
+            if self._get_success(request := FingerprintRequest((file,))) or not file.is_local:
                 return
         self._store_result(request, FingerprintResult(fingerprint))
 
@@ -102,13 +104,16 @@ class FingerprintCache:
         return self._mismatches.get(file) if self._mismatches else None
 
     def compute_result(self, request: FingerprintRequest) -> FingerprintResult:
-        """Block until the request is processed, in this thread unless another one has begun."""
+        """Block until the request is processed, in this thread unless another one has begun.
+
+        The files are read once, so the caller must repeat a remote read whose result it does not expect.
+        """
         with self._condition:
             self._condition.wait_for(lambda: request not in self._jobs)
             if result := self._get_success(request):
                 return result
             self._jobs[request] = _HashingJob()
-        return self._run_job(request)
+        return self._run_job(request, needs_confirmation=False)
 
     def poll_results(
         self, requests: Sequence[FingerprintRequest], loading_files: Collection[DataFile] = (), slot: str = ""
@@ -116,7 +121,7 @@ class FingerprintCache:
         """Replace the background work of `slot` by `requests`. Return their results, or None where none is known.
 
         Only this method retries a failure or replaces a hung thread, so call it until every result has a fingerprint.
-        `loading_files` are not read, because `add_fingerprint` is expected for them.
+        Local `loading_files` are not read, because `add_fingerprint` is expected for them.
         """
         with self._condition:
             self._slot_requests[slot], now = requests, time.monotonic()
@@ -124,7 +129,8 @@ class FingerprintCache:
             for request in filter(self._results.__contains__, requests):
                 self._results.move_to_end(request)
             unknown = [request for request in self._polled_requests if request not in self._results]
-            self._loading_requests = {FingerprintRequest((file,)) for file in loading_files}.intersection(unknown)
+            loading_requests = {FingerprintRequest((file,)) for file in loading_files if file.is_local}
+            self._loading_requests = loading_requests.intersection(unknown)
             self._queue = deque(request for request in unknown if request not in self._loading_requests)
             self._queue.extend(r for r, due in self._retry_times.items() if due <= now and r in self._polled_requests)
             while request_to_start := self._take_request():
@@ -166,15 +172,16 @@ class FingerprintCache:
 
     def _run_queue(self, request: FingerprintRequest | None) -> None:
         while request is not None:
-            self._run_job(request)
+            self._run_job(request, needs_confirmation=True)
             with self._condition:
                 request = self._take_request()
 
-    def _run_job(self, request: FingerprintRequest) -> FingerprintResult:
+    def _run_job(self, request: FingerprintRequest, *, needs_confirmation: bool) -> FingerprintResult:
         start_time = time.monotonic()
         try:
             counted = request._replace(files=tuple(file.count_reads(self.count_bytes) for file in request.files))
-            result = _compute_request(counted, self._jobs[request].record_progress)
+            compute = partial(_compute_request, counted, self._jobs[request].record_progress)
+            result = read_until_confirmed(request.files[0], compute) if needs_confirmation else compute()
         except Exception as error:
             result = FingerprintResult("", str(error))
         self._store_result(request, result, start_time)

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 
@@ -24,6 +25,7 @@ from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.names import FileFormat, get_format, is_part_name, validate_name
+from detnewton.readers.repeated_reads import read_until_confirmed
 from detnewton.readers.tables import count_rows, is_empty_file
 
 MANIFEST_FILE_NAME = "_manifest.json"
@@ -117,7 +119,7 @@ def _list_paths(shards: dict[str, list[DataFile]]) -> list[str]:
 def _build_stored_entry(shard: str, files: list[DataFile], directory: str, settings: DataSettings) -> ManifestEntry:
     """The files are hashed last, which also checks that they have not changed since they were listed and measured."""
     fields = msgspec.structs.asdict(_measure_shard(shard, files, settings))
-    hashes = {file.path[len(directory) + 1 :]: hash_file(file) for file in files}
+    hashes = {file.path[len(directory) + 1 :]: read_until_confirmed(file, partial(hash_file, file)) for file in files}
     fingerprints = {path: item.fingerprint for path, item in hashes.items()}
     block_lists = {item.fingerprint: item.block_list for item in hashes.values() if item.block_list}
     return BlockManifestEntry(**fields, files=fingerprints, blocks=block_lists or msgspec.UNSET)

@@ -203,6 +203,8 @@ class ChunkSummary:
     """They include those of the chunks of its files that were loaded earlier."""
     unselected_row_count: int = 0
     unselected_weight_sum: float = 0.0
+    gate_hash: int = 0
+    """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -239,12 +241,17 @@ class ChunkRoles:
         self.id_blocks: Sequence[IdBlock] = ()
         self.id_hashes = b""
 
-    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray) -> ChunkSummary:
+    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray, corrections: np.ndarray | None) -> ChunkSummary:
         """Add to `rows`, which have the features and `arrays`, and return their summary."""
         segments, blocks = self.chunk.segments, [part.block for part in rows.slices]
         rows.set_selection(self._is_selected)
+        digest = xxhash.xxh3_64()
         for column in self._segment_columns:
             rows.add_segment_column(column)
+            digest.update(repr(column.names).encode() + column.codes.tobytes())
+        if corrections is not None:
+            rows.set_corrections(corrections)
+            digest.update(corrections.tobytes())
         for block in self.id_blocks:
             rows.add_id_block(block)
         if not segments[0].plan.allows_missing:
@@ -261,6 +268,7 @@ class ChunkRoles:
             conventions=self.chunk.collect_conventions(),
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],
+            gate_hash=digest.intdigest(),
         )
 
 

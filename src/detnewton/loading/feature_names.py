@@ -1,7 +1,8 @@
 """A snapshot's feature names, which the leader and the workers find in the same way."""
 
 import heapq
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import TypeVar
 
 from detnewton.datasets.snapshots import DataFile
@@ -12,6 +13,9 @@ from detnewton.loading.split_reader import FileColumns, read_feature_names
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.column_patterns import merge_columns
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.parquet.byte_ranges import clear_footer_cache
+from detnewton.readers.repeated_reads import MAX_READ_COUNT
 
 File = TypeVar("File")
 
@@ -83,7 +87,21 @@ def find_feature_names(
 def _read_schemas(
     files: Sequence[DataFile], settings: DataSettings, batch_size: int
 ) -> Iterator[FileColumns | DetnewtonError]:
-    """The requests for a batch of remote files overlap. `batch_size` is that of the first batch."""
+    """The requests for a batch of remote files overlap. `batch_size` is that of the first batch.
+
+    A response may be corrupt, so a remote file whose result equals no other's is read until a result repeats.
+    """
+    counts = Counter[Hashable]()
+
+    def confirm_schema(item: tuple[DataFile, FileColumns | DetnewtonError]) -> FileColumns | DetnewtonError:
+        file, result = item
+        keys = [_build_schema_key(result)]
+        is_confirmed = counts[keys[0]] > 1 or isinstance(result, DataUnavailableError)
+        while not is_confirmed and len(keys) < MAX_READ_COUNT:
+            clear_footer_cache()
+            is_confirmed = (key := _build_schema_key(result := read_schema(file))) in keys
+            keys.append(key)
+        return result
 
     def read_schema(file: DataFile) -> FileColumns | DetnewtonError:
         try:
@@ -92,7 +110,16 @@ def _read_schemas(
             return error
 
     while batch := files[:batch_size]:
-        yield from (
-            map(read_schema, batch) if batch[0].is_local else list(map_in_threads(read_schema, batch, len(batch)))
-        )
+        if batch[0].is_local:
+            yield from map(read_schema, batch)
+        else:
+            results = list(map_in_threads(read_schema, batch, len(batch)))
+            counts.update(map(_build_schema_key, results))
+            yield from list(map_in_threads(confirm_schema, list(zip(batch, results, strict=True)), len(batch)))
         files, batch_size = files[batch_size:], min(2 * batch_size, _MERGED_SCHEMA_COUNT)
+
+
+def _build_schema_key(result: FileColumns | DetnewtonError) -> Hashable:
+    if isinstance(result, DetnewtonError):
+        return str(result)
+    return tuple(result.feature_names), frozenset(result.unselected_names), tuple(result.stored_id_columns)

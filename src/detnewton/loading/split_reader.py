@@ -523,10 +523,8 @@ class SplitReader:
         return roles
 
     def complete_rows(self, roles: ChunkRoles, rows: SplitRows, hashes: np.ndarray) -> tuple[SplitRows, ChunkSummary]:
-        summary = roles.complete_rows(rows, hashes)
-        if self.source.corrections:
-            rows.set_corrections(np.concatenate(list(map(compute_corrections, roles.chunk.segments))))
-        return rows, summary
+        parts = list(map(compute_corrections, roles.chunk.segments)) if self.source.corrections else []
+        return rows, roles.complete_rows(rows, hashes, np.concatenate(parts) if parts else None)
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""

@@ -86,5 +86,7 @@ def resolve_part_formats(entries: Directory) -> Directory:
 
 @lru_cache(maxsize=4096)
 def _starts_with_text(file: DataFile) -> bool:
+    """A remote file needs two such responses, because a corrupt one would make Parquet pass for text."""
     with translate_read_errors(f"file {file.path}"):
-        return b"".join(file.read_blocks(0, min(file.size, 4))) != b"PAR1"
+        magics = (b"".join(file.read_blocks(0, min(file.size, 4))) for _ in range(1 if file.is_local else 2))
+        return b"PAR1" not in magics

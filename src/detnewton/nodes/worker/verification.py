@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from detnewton.datasets.fingerprint import read_missing_pages
+from detnewton.datasets.fingerprint import read_hashed_ranges, read_missing_pages
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest, FingerprintResult
 from detnewton.datasets.listing import DataLocation, compute_change_digest, list_snapshot_files
 from detnewton.datasets.snapshots import DataFile
@@ -21,6 +21,7 @@ from detnewton.nodes.worker.failures import InvalidShardError
 from detnewton.nodes.worker.fingerprints import build_shard_request
 from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
+from detnewton.readers.stores.downloads import plan_requests
 from detnewton.readers.stores.page_hashes import PageHashes
 
 _MISMATCH_MESSAGE = "has changed: it differs from the manifest's fingerprint"
@@ -88,9 +89,7 @@ class SplitVerification:
         files = self._source.files
         if not self._has_fingerprints():
             requests = [FingerprintRequest((file,), is_sequential=True) for file in files]
-            results = list(map(self._require_result, requests))
-            kinds = [item.fingerprint for item in results], [item.sequential_fingerprint for item in results]
-            if self.digest not in map(combine_fingerprints, kinds):
+            if not self._compare_results(requests, self._has_digest):
                 self._cache.add_mismatches(requests)
                 raise DataUnavailableError(f"{self._describe_files()}: this copy is not the verified one")
             return
@@ -108,6 +107,21 @@ class SplitVerification:
                 )
             raise InputError(f"file {min(mismatches)} {_MISMATCH_MESSAGE}")
 
+    def _has_digest(self, *results: FingerprintResult) -> bool:
+        kinds = [item.fingerprint for item in results], [item.sequential_fingerprint for item in results]
+        return self.digest in map(combine_fingerprints, kinds)
+
+    def _compare_results(self, requests: list[FingerprintRequest], is_expected: Callable[..., bool]) -> bool:
+        """Pass the results to `is_expected`. Hash remote files again after a new mismatch."""
+        if is_expected(*map(self._require_result, requests)):
+            return True
+        if all(item.files[0].is_local or self._cache.get_mismatch(item.files[0]) == item for item in requests):
+            return False
+        clear_footer_cache()
+        for request in requests:
+            self._cache.discard_result(request)
+        return is_expected(*map(self._require_result, requests))
+
     def _verify_by_second_read(self, is_matching: bool | None, report_progress: Callable[[], None]) -> None:
         """`is_matching` is the result of `_compare_reads`. If it is None, the second read's blocks decide."""
         if is_matching is False:
@@ -121,14 +135,19 @@ class SplitVerification:
             raise DataUnavailableError(f"{self._describe_files()}: {cause}")
 
     def _compare_second_read(self, index: int, report_progress: Callable[[], None]) -> bool | None:
-        """Return None if `verify_whole_files` has not hashed every page of the file."""
+        """If no fingerprint covers every page, request the decoded ones again, or return None for a local file."""
         file, expected, has_fingerprints = (
             self._source.files[index],
             self._list_fingerprints()[index],
             self._has_fingerprints(),
         )
         if has_fingerprints and (not expected or expected.startswith((SAMPLED_PREFIX, SHARD_PREFIX))):
-            return None
+            if file.is_local:
+                return None
+            hashes = self._page_hashes[index]
+            ranges = plan_requests(hashes.list_used_ranges())
+            read_hashed_ranges(file.count_reads(self._cache.count_bytes), hashes, ranges, report_progress)
+            return not hashes.has_conflict
         result = self._require_result(
             FingerprintRequest((file,), is_sequential=not has_fingerprints or is_sequential(expected))
         )
@@ -196,14 +215,13 @@ class SplitVerification:
         """Return the request whose result contradicts `expected`, if there is one."""
         if expected.startswith(SAMPLED_PREFIX):
             request = FingerprintRequest((file,), sampled_label=self._label)
-            return None if has_same_samples(self._require_result(request).fingerprint, expected) else request
-        result = self._require_result(request := FingerprintRequest((file,), is_sequential=is_sequential(expected)))
-        is_confirmed = file.is_local or self._cache.get_mismatch(file) == request
-        if expected not in (result.fingerprint, result.sequential_fingerprint) and not is_confirmed:
-            clear_footer_cache()
-            self._cache.discard_result(request)  # One of the store's responses may have been corrupt.
-            result = self._require_result(request)
-        return None if expected in (result.fingerprint, result.sequential_fingerprint) else request
+            is_equal = self._compare_results([request], lambda item: has_same_samples(item.fingerprint, expected))
+        else:
+            request = FingerprintRequest((file,), is_sequential=is_sequential(expected))
+            is_equal = self._compare_results(
+                [request], lambda item: expected in (item.fingerprint, item.sequential_fingerprint)
+            )
+        return None if is_equal else request
 
     def _verify_shard(self, fingerprint: str) -> None:
         expected, _, listing_digest = fingerprint.removeprefix(SHARD_PREFIX).rpartition(":")
@@ -216,7 +234,7 @@ class SplitVerification:
             files = list_snapshot_files(self._location, source.snapshot, site=entry.site or None, shard=entry.shard)
         if compute_change_digest(files) != listing_digest:
             raise DataUnavailableError(f"shard {entry.shard!r}: {FILE_CHANGED_MESSAGE}")
-        if self._require_result(build_shard_request(files.values())).fingerprint != expected:
+        if not self._compare_results([build_shard_request(files.values())], lambda item: item.fingerprint == expected):
             raise InvalidShardError(f"shard {entry.shard!r} {_MISMATCH_MESSAGE}")
 
     def _require_result(self, request: FingerprintRequest) -> FingerprintResult:

@@ -61,10 +61,11 @@ class PageHashes:
 
     def find_used_blocks(self, blocks: Sequence[HashBlock]) -> list[HashBlock] | None:
         """Return some of `blocks` that contain every byte that was read, or None if there are none."""
-        with self._lock:
-            is_used = np.array(self._is_hashed, bool)
-            is_used[list(self._fragments)] = True
-        return _cover_pages(is_used, blocks)
+        return _cover_pages(self._build_used_mask(), blocks)
+
+    def list_used_ranges(self) -> list[tuple[int, int]]:
+        """Return the byte ranges of the pages of which any byte was read."""
+        return self._convert_mask(self._build_used_mask())
 
     def is_verifiable(self, start: int, stop: int) -> bool:
         return _cover_pages(self._build_mask([find_hash_pages(start, stop)]), self._blocks) is not None
@@ -102,6 +103,12 @@ class PageHashes:
             joined += fragment[len(joined) - start :]
         if len(joined) == min(HASH_PAGE_BYTES, self._byte_count - page * HASH_PAGE_BYTES):
             self._store_pages(page, pages := [memoryview(joined)], _hash_pages(pages))
+
+    def _build_used_mask(self) -> np.ndarray:
+        with self._lock:
+            is_used = np.array(self._is_hashed, bool)
+            is_used[list(self._fragments)] = True
+        return is_used
 
     def _build_mask(self, page_ranges: Iterable[range]) -> np.ndarray:
         mask = np.zeros(len(self.pages), bool)
