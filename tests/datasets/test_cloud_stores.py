@@ -19,7 +19,6 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores import locations
 from testing.commands import run_command
 from testing.emulators import run_azure_emulator, run_gcs_emulator
-from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
 
 
@@ -148,9 +147,12 @@ def test_gcs_listing_page_with_an_error_document_is_an_outage(status):
         find_files(uri)
 
 
-@pytest.mark.parametrize("faulty_api", ["json", "xml"])
-@pytest.mark.parametrize("fault_count", [1, 2])
-def test_gcs_directory_is_listed_again_after_an_error_document(faulty_api, fault_count):
+@pytest.mark.parametrize(
+    ("faulty_api", "fault_count", "is_listed"),
+    [("json", 1, True), ("json", 2, False), ("xml", 1, True), ("xml", 2, True), ("xml", 4, False)],
+)
+def test_gcs_directory_is_listed_again_after_an_error_document(faulty_api, fault_count, is_listed):
+    """Each attempt has two listings of the XML API with a second page: the directory's, and that of its check."""
     statuses = [200] * fault_count
 
     def inject_fault(api, start):
@@ -159,7 +161,7 @@ def test_gcs_directory_is_listed_again_after_an_error_document(faulty_api, fault
     names = ["hour/0.csv", "hour/1/a.csv", "hour/10/a.csv", "hour/2.csv", "hour/3.csv"]
     with serve_gcs_listings(names, inject_fault) as uri:
         store, path = locations.resolve_uri(uri)
-        if fault_count == 1:
+        if is_listed:
             assert sorted(store.list_directory(path)) == ["0.csv", "1", "10", "2.csv", "3.csv"]
         else:
             with pytest.raises(ConnectionError, match="is incomplete"):
@@ -212,11 +214,51 @@ def test_azure_versions_do_not_depend_on_the_local_clock(monkeypatch, path):
     assert len(versions) == 3
 
 
-@expect_known_issue("the check of a listing's end needs the XML API")
-def test_gcs_endpoint_without_the_xml_api_is_listed():
-    with serve_gcs_listings(["hour/a.csv"], lambda api, start: 501 if api == "xml" else None) as uri:
+@pytest.mark.parametrize("status", [404, 501])
+def test_gcs_endpoint_without_the_xml_api_is_listed(status):
+    with serve_gcs_listings(["hour/a.csv", "hour/b/c.csv"], lambda api, start: status if api == "xml" else None) as uri:
+        assert list_snapshots(uri) == ["b"]
+        assert [file.path for file in find_files(uri)] == ["clicks/hour/a.csv", "clicks/hour/b/c.csv"]
+
+
+@pytest.mark.parametrize("case", ["xml", "no_xml", "federation", "two_slashes"])
+@pytest.mark.parametrize("cut_starts", [[0], [2], [4], [2, 4], [4, 2], [None, 2]])
+def test_gcs_listing_is_complete_or_fails_wherever_error_documents_cut_it(tmp_path, monkeypatch, case, cut_starts):
+    """`cut_starts` has, for each of the first listings, the offset of its page that is an error document."""
+    names = ["hour/0.csv", "hour/1//a.txt" if case == "two_slashes" else "hour/1.csv"]
+    names += [f"hour/{index}.csv" for index in range(2, 6)]
+    if case == "federation":
+        (tmp_path / "credentials.json").write_text('{"type": "external_account"}')
+        monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(tmp_path / "credentials.json"))
+    cuts, current_cut = iter(cut_starts), None
+
+    def inject_fault(api, start):
+        nonlocal current_cut
+        if api == "xml":
+            return 405 if case == "no_xml" else None
+        current_cut = next(cuts, None) if start == 0 else current_cut
+        return 200 if start == current_cut else None
+
+    with serve_gcs_listings(names, inject_fault) as uri:
+        store, path = locations.resolve_uri(uri)
         try:
-            result = [file.path for file in find_files(uri)]
-        except DataUnavailableError as error:
-            result = error
-    check_expectation(result == ["clicks/hour/a.csv"], result)
+            entries = store._list_entries(path, is_recursive=True)[path]
+        except ConnectionError:
+            assert len(cut_starts) > 1 and None not in cut_starts
+        else:
+            assert {f"{index}.csv" for index in range(2, 6)} <= entries.keys()
+
+
+def test_gcs_listing_fails_if_its_check_gets_an_error_document_too():
+    names = [f"hour/{index}.csv" for index in range(4)]
+    with (
+        serve_gcs_listings(names, lambda api, start: 200 if api == "xml" or start else None) as uri,
+        pytest.raises(DataUnavailableError, match="is incomplete"),
+    ):
+        find_files(uri)
+
+
+def test_gcs_outage_ends_after_the_default_retry_limit(monkeypatch):
+    monkeypatch.setattr(locations, "_GCS_RETRY_LIMIT_SECONDS", 1)
+    with serve_gcs_listings([], lambda api, start: 503) as uri, pytest.raises(DataUnavailableError):
+        find_files(uri.removesuffix("&retry_limit_seconds=1"))

@@ -1,7 +1,7 @@
 """Open bugs of the choice of a snapshot's files and columns."""
 
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import combinations
 
 import numpy as np
@@ -10,7 +10,7 @@ import pytest
 from deltalake import write_deltalake
 
 from detnewton.config.coordinator import SnapshotSettings
-from detnewton.datasets.listing import DataLocation
+from detnewton.datasets.listing import DataLocation, has_marker
 from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
@@ -55,31 +55,93 @@ def test_window_has_the_repeated_hour_of_daylight_saving_time(tmp_path, head, ta
             assert list_names(window_names, derive_pattern(names[start])) == window_names
 
 
-@expect_known_issue("ids below 24 have the names of hours")
-def test_window_does_not_mix_small_ids_without_a_key(tmp_path):
-    names = [f"2027-03-0{day}/{number}" for day in (1, 2) for number in (11, 12)]
-    check_derived_window(tmp_path, names, ["2027-03-02/12", "2027-03-01/12"])
+@pytest.mark.parametrize("name_format", ["2027-03-0{}/{}", "2027-03-0{}-{}", "2027/03/0{}/{}/clicks"])
+@pytest.mark.parametrize("numbers", [(11, 12), (3, 7, 12), (0, 1, 2, 12), (12, 13, 23)])
+def test_window_does_not_mix_small_ids_without_a_key(tmp_path, name_format, numbers):
+    names = [name_format.format(day, number) for day in (1, 2) for number in numbers]
+    check_derived_window(tmp_path, names, [name_format.format(day, 12) for day in (2, 1)])
 
 
-@expect_known_issue("a counter gives no time to compare with that of the write")
-def test_misdated_row_does_not_complete_an_hour_that_is_a_counter(tmp_path):
-    """The rows are written now, on a day whose hour 99 is yet to come."""
-    day = f"{datetime.now(UTC):%F}"
+@expect_known_issue("the ids of a single day have the names of its hours")
+def test_window_does_not_mix_the_small_ids_of_the_first_day(tmp_path):
+    check_derived_window(tmp_path, ["2027-03-01/11", "2027-03-01/12"], ["2027-03-01/12", "2027-02-28/12"])
+
+
+@pytest.mark.parametrize(
+    "days",
+    [
+        [range(24), range(13)],
+        [range(14, 24), range(24)],
+        [range(0, 24, 6)] * 3,
+        [range(5, 24, 6)] * 3,
+        [["09", "10", "11"]] * 3,
+        [[12]] * 3,
+        [range(24), range(6), range(6)],
+    ],
+    ids=["hourly", "late_start", "every_sixth", "every_sixth_to_23", "padded", "daily", "outage"],
+)
+def test_window_of_hours_without_a_key_needs_no_pattern(tmp_path, days):
+    names = [f"2027-03-0{day}/{hour}" for day, hours in enumerate(days, 1) for hour in hours]
+    write_rows(tmp_path, *(f"{name}/{file}" for name in names for file in ("a.csv", "_SUCCESS")))
+    spec = RetrainSpec(snapshot=names[-1], manifest=[], settings=TrainingSettings(window=3))
+    snapshots = list_window(SnapshotSettings(root=str(tmp_path)), spec).snapshots
+    assert [item.catalog.snapshot for item in snapshots] == names[:-4:-1]
+
+
+@pytest.mark.parametrize(
+    "key", ["hour", "event_hr", pytest.param("batch", marks=expect_known_issue("a batch's number states no time"))]
+)
+def test_misdated_row_does_not_complete_an_hour_that_is_a_counter(tmp_path, key):
+    """The rows are written now, when yesterday's hours 1 and 2 are past, and its hour 99 is yet to come."""
+    day = f"{datetime.now(UTC) - timedelta(days=1):%F}"
     for hour, row_count in (1, 50), (2, 20), (99, 1):
-        rows = create_rows(hour, hour, row_count).append_column("dt", [[day] * row_count])
-        write_deltalake(tmp_path, rows, partition_by=["dt", "hour"], mode="append")
-    name, *_ = find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", "dt=%Y-%m-%d/hour=%N", None)
-    check_expectation(name == f"dt={day}/hour=1", name)
+        rows = create_rows(hour, hour, row_count).rename_columns({"hour": key})
+        write_deltalake(
+            tmp_path, rows.append_column("dt", [[day] * row_count]), partition_by=["dt", key], mode="append"
+        )
+    name, *_ = find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", f"dt=%Y-%m-%d/{key}=%N", None)
+    check_expectation(name == f"dt={day}/{key}=1", name)
 
 
-@expect_known_issue("an unknown directory that is hidden or beside the input is ignored")
-@pytest.mark.parametrize("log_path", ["data/.catalog/current", "_catalog/current"])
+@pytest.mark.parametrize(
+    "log_path",
+    [
+        "data/.catalog/current",
+        "_catalog/current",
+        "data/.table_metadata/v1/files.json",
+        ".txn_log/000001",
+        pytest.param("data/.state/current", marks=expect_known_issue("it equals a consumer's list of processed files")),
+    ],
+)
 def test_file_that_an_unknown_log_has_removed_is_not_read(tmp_path, log_path):
     write_rows(tmp_path, "data/removed.csv", "data/current.csv", log_path)
     (tmp_path / log_path).write_text("current.csv\n")
     with suppress(InputError):
         paths = [file.path for file in find_files(str(tmp_path / "data"))]
         check_expectation(paths == [str(tmp_path / "data/current.csv")], paths)
+
+
+@pytest.mark.parametrize(("directory", "text"), [(".metadata", "version=4\n"), (".catalog.ignored", "a.csv\n")])
+def test_hidden_directory_that_is_no_log_is_skipped(tmp_path, directory, text):
+    write_rows(tmp_path, "a.csv", "b.csv", f"{directory}/current")
+    (tmp_path / directory / "current").write_text(text)
+    assert len(find_files(str(tmp_path))) == 2
+
+
+def test_train_refuses_a_snapshot_with_fewer_parts_than_their_names_state(tmp_path):
+    pq.write_table(rows := create_rows(0, 0), tmp_path / "part-00000-of-00002.parquet")
+    with pytest.raises(InputError, match="has 1 of the 2 files"):
+        train_model(tmp_path)
+    (tmp_path / "_SUCCESS").touch()
+    assert train_model(tmp_path).row_count == len(rows)
+
+
+@pytest.mark.parametrize("completion", ["parent-marker", "job-commit"])
+def test_commit_does_not_complete_a_snapshot_with_fewer_parts_than_their_names_state(tmp_path, completion):
+    location = DataLocation(str(tmp_path), completion=completion)
+    for index in range(2):
+        write_rows(tmp_path, f"hour-1/part-{index}-of-2.csv", "_SUCCESS")
+        assert has_marker(location, "hour-1") == (index == 1)
 
 
 @expect_known_issue("without a marker, a paused writer equals a finished one")

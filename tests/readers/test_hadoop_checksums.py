@@ -1,18 +1,29 @@
-"""Hadoop's `.crc` files show that a CSV part was cut or emptied."""
+"""Hadoop's `.crc` files and the last lines of CSV parts show that a part was changed, cut or lost."""
 
+import io
+import random
 import zlib
+from itertools import pairwise
 from unittest.mock import Mock
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT
-from detnewton.readers.stores.hadoop_checksums import check_file_end
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.readers.names import FileFormat
+from detnewton.readers.stores.chunk_checksums import ChunkChecksums
+from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.tables import count_rows
+from testing.tables import create_rows, train_model
 
 pytestmark = pytest.mark.usefixtures("isolate_client")
 
+JOB = "0b21d4a2-7c1e-4f0a-9d55-3e8a6c1f9b70"
 LINES = [b"x,label\n", *(b"%05d,1\n" % index for index in range(150))]
 """Each has 8 bytes, so 64 of them share a checksum."""
 
@@ -70,14 +81,96 @@ def test_link_cycle_in_place_of_checksums_is_ignored(tmp_path):
 
 @pytest.mark.parametrize(("key_length", "is_requested"), [(1019, True), (1020, False)])
 def test_key_above_the_limit_of_an_object_store_is_not_requested(key_length, is_requested):
-    file = Mock(path="bucket/" + "part-0".ljust(key_length, "0"), is_local=False)
+    file = Mock(path="bucket/" + "part-0".ljust(key_length, "0"), is_local=False, format=FileFormat.CSV)
     file.store.find_file.return_value = None
-    check_file_end(file)
+    attach_checksums(file)
     assert file.store.find_file.called == is_requested
 
 
 def test_transient_lookup_error_does_not_skip_the_check():
-    file = Mock(path="bucket/part-0.csv", is_local=False)
+    file = Mock(path="bucket/part-0.csv", is_local=False, format=FileFormat.CSV)
     file.store.find_file.side_effect = ConnectionError("status code: 503")
     with pytest.raises(ConnectionError):
-        check_file_end(file)
+        attach_checksums(file)
+
+
+@pytest.mark.parametrize("line_count", [150, 400_000], ids=["within_the_head", "beyond_the_head"])
+def test_changed_digit_in_the_middle_of_a_part_is_refused(count_stored_rows, line_count):
+    content = LINES[0] + LINES[1] * line_count
+    assert count_stored_rows({"part-0.csv": content, ".part-0.csv.crc": encode_checksums(content)}) == line_count
+    offset = len(content) - 600
+    with pytest.raises(InputError, match="do not match Hadoop's checksums"):
+        count_stored_rows({"part-0.csv": content[:offset] + b"7" + content[offset + 1 :]})
+
+
+@pytest.mark.parametrize("name", ["part-0.parquet", "part-0.arrow"])
+def test_flipped_bit_in_a_file_without_page_checksums_is_refused(tmp_path, name):
+    rows, sink = create_rows(0, 0), io.BytesIO()
+    if name.endswith("parquet"):
+        pq.write_table(rows, sink, compression="none", use_dictionary=False)
+    else:
+        with pa.ipc.new_file(sink, rows.schema) as writer:
+            writer.write_table(rows)
+    (tmp_path / name).write_bytes(content := bytearray(sink.getvalue()))
+    (tmp_path / f".{name}.crc").write_bytes(encode_checksums(content))
+    assert train_model(tmp_path).row_count == len(rows)
+    content[content.index(np.asarray(rows["x"][:2]).tobytes()) + 7] ^= 0x80
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(InputError, match="do not match Hadoop's checksums"):
+        train_model(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_any_range_in_any_blocks_is_returned_exactly_unless_it_is_corrupt(seed):
+    generator = random.Random(seed)
+    content = generator.randbytes(generator.choice([1, 512, 2048, 3000]))
+    stored = encode_checksums(content)[8:]
+    checksums = ChunkChecksums(len(content), 512, lambda start, stop: stored[start:stop], "mismatch")
+    start, stop = sorted(generator.sample(range(len(content) + 1), 2))
+    first, last = checksums.expand_range(start, stop)
+    bounds = sorted({first, last, *generator.choices(range(first, last), k=generator.randrange(6))})
+
+    def read_range(source):
+        blocks = (memoryview(source)[left:right] for left, right in pairwise(bounds))
+        return b"".join(checksums.verify_blocks(blocks, start, stop))
+
+    assert read_range(content) == content[start:stop]
+    (corrupt := bytearray(content))[generator.randrange(start, stop)] ^= 1
+    with pytest.raises(InputError, match="mismatch"):
+        read_range(corrupt)
+
+
+@pytest.mark.parametrize("directory", ["", "site=b/"])
+def test_part_whose_checksums_remain_is_missing(tmp_path, directory):
+    (tmp_path / "site=b").mkdir()
+    (tmp_path / f"part-00000-{JOB}-c000.csv").write_bytes(content := b"".join(LINES))
+    (tmp_path / f".part-00001-{JOB[::-1]}-c000.csv.crc").write_bytes(encode_checksums(content))
+    assert len(find_files(str(tmp_path))) == 1, "`rm *` leaves the checksums of an earlier job"
+    (tmp_path / f"{directory}.part-00001-{JOB}-c000.csv.crc").write_bytes(encode_checksums(content))
+    with pytest.raises(DataUnavailableError, match="checksums of the absent part part-00001"):
+        find_files(str(tmp_path))
+    (tmp_path / "_manifest.json").write_text("{}")
+    assert len(find_files(str(tmp_path))) == 1, "the manifest counts that part as missing"
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        [f"part-00003-{JOB}-c000.csv"],
+        ["part-00003.csv", "part-00002.csv"],
+        ["part_10.csv", "part_9.csv"],
+        ["clicks-00000-of-00002.csv", "clicks-00001-of-00002.csv"],
+    ],
+)
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+def test_part_that_is_cut_within_its_last_cell_is_refused(count_stored_rows, names, encoding):
+    text = "label,x\n0,1.25\n1,2.75\n"
+    assert count_stored_rows(dict.fromkeys(names, text.encode(encoding))) == 2 * len(names)
+    with pytest.raises(InputError, match="its last line has no line break"):
+        count_stored_rows({names[0]: text[:-2].encode(encoding)})
+
+
+def test_files_of_a_writer_that_omits_the_last_line_break_are_read(count_stored_rows):
+    content = b"".join(LINES)
+    contents = dict.fromkeys(["part-0.csv", "part-1.csv", "week-1.csv"], content.rstrip()) | {"week-2.csv": content}
+    assert count_stored_rows(contents) == 600

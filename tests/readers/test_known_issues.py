@@ -45,7 +45,11 @@ def test_csv_part_that_is_cut_at_the_end_of_a_line_is_refused_without_checksums(
 
 @pytest.mark.parametrize(
     "name",
-    ["part-1.csv", pytest.param("part-00001.csv", marks=expect_known_issue("it equals an empty partition of Spark"))],
+    [
+        "part-1.csv",
+        "part-00001.csv",
+        pytest.param("part-00001-0b21-c000.csv", marks=expect_known_issue("it equals an empty partition of Spark")),
+    ],
 )
 def test_emptied_remote_part_is_refused(bucket, name):
     bucket.put_objects({"part-0.csv": CSV, name: CSV})

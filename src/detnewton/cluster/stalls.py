@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from detnewton.api import RetrainStatus
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
+from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX, RetrainState
 
 STALL_TIMEOUT_SECONDS = 30.0
 """Longer than the retries of one request to an object store."""
@@ -27,6 +27,8 @@ class StallDetector:
         reason = progress.reason if progress else status.reason
         causes = [reason] if reason.startswith(SNAPSHOT_WAIT_PREFIX) else []
         causes += progress.shard_errors.values() if progress else ()
+        if progress and progress.state is RetrainState.DELAYED:  # A failed read of a schema belongs to no shard.
+            causes += [worker.error for worker in progress.workers if worker.error]
         if not causes:
             return
         position = (status.id, progress.round_number, progress.coverage) if progress else (status.id, 0, 0.0)

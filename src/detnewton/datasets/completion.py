@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
-from detnewton.readers.names import SUCCESS_MARKER, is_staging
+from detnewton.readers.names import SPARK_JOB_ID, SUCCESS_MARKER, is_staging
 from detnewton.readers.stores.data_file import DataFile, Directory, FileStore
 
 IMPALA_STAGING_NAME = "_impala_insert_staging"
@@ -17,7 +17,9 @@ _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_
 """As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
 _TEMPORARY_AFFIXES = re.compile(r"^(\.|_tmp\.)+|\.crc$")
 """Of a checksum file or an unfinished file."""
-_SPARK_TASK_PREFIX = re.compile(r"^(part-(?:[rm]-)?[0-9]{5,})-[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_TASK_PREFIX = r"part-(?:[rm]-)?[0-9]{5,}"
+_TASK_FILE_NAME = re.compile(rf"{_TASK_PREFIX}(?P<job_suffix>.*)")
+_SPARK_TASK_PREFIX = re.compile(rf"^({_TASK_PREFIX}){SPARK_JOB_ID}")
 """A task's number and its job's UUID. In other writers' names, the UUID may be all that identifies the task."""
 
 
@@ -94,6 +96,28 @@ def describe_numbered_files(snapshot: str, paths: Iterable[str]) -> str | None:
                 f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
             )
     return None
+
+
+def list_orphaned_checksums(directory: Directory) -> list[DataFile]:
+    """Return Hadoop's files `.part-*.crc` whose parts are not in `directory`."""
+    names = (name for name in directory if name.startswith(".part-") and name.endswith(".crc"))
+    return [file for name in names if name[1:].removesuffix(".crc") not in directory and (file := directory[name])]
+
+
+def check_orphaned_checksums(checksum_files: Iterable[DataFile], files: Iterable[DataFile]) -> None:
+    """Raise `FileNotFoundError` if one of `checksum_files` is that of an absent part of a job that wrote `files`.
+
+    Hadoop deletes a part with its checksums, so that part was lost, or has yet to be copied.
+    """
+    matches = (_TASK_FILE_NAME.fullmatch(file.path.rpartition("/")[2]) for file in files)
+    job_suffixes = {match["job_suffix"] for match in matches if match}
+    for file in checksum_files:
+        name = file.path.rpartition("/")[2][1:].removesuffix(".crc")
+        if (match := _TASK_FILE_NAME.fullmatch(name)) and match["job_suffix"] in job_suffixes:
+            raise FileNotFoundError(
+                f"{file.path} has the checksums of the absent part {name}: restore that part or, if it was deleted "
+                "on purpose, delete its checksums too"
+            )
 
 
 def _normalize_path(path: str) -> str:

@@ -209,6 +209,8 @@ def _is_committed(location: DataLocation, uri: str, snapshot: str, marker: str, 
         return False
     if not (files := list(_iterate_visible_files(list_directory, directory))):
         return False
+    if describe_numbered_files(snapshot, (file.path for file in files)):
+        return False
     if location.completion == "parent-marker":
         if not has_parent_marker(store, directory, snapshot, marker, files):
             return False

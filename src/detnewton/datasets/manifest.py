@@ -24,11 +24,11 @@ from detnewton.formats.fingerprints import PAGED_PREFIX, SAMPLED_PREFIX, get_byt
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.readers.names import MANIFEST_FILE_NAME as MANIFEST_FILE_NAME
 from detnewton.readers.names import FileFormat, get_format, is_part_name, validate_name
 from detnewton.readers.repeated_reads import read_until_confirmed
 from detnewton.readers.tables import count_rows, is_empty_file
 
-MANIFEST_FILE_NAME = "_manifest.json"
 _FORMAT_VERSION = 4
 """Version 2 adds `StoredManifestEntry.files`. In 3, each of those covers every byte. 4 adds paged ones and `blocks`."""
 _FILE_FINGERPRINT = re.compile(r"[0-9]{1,19}(:[0-9a-f]+)+|paged:[0-9]{1,19}:[0-9a-f]{16}")

@@ -11,6 +11,7 @@ from urllib.parse import quote
 import msgspec
 
 from detnewton.datasets import table_formats
+from detnewton.datasets.completion import check_orphaned_checksums, list_orphaned_checksums
 from detnewton.datasets.documents import is_document
 from detnewton.datasets.file_lists import FileList, check_file_list, find_file_lists
 from detnewton.errors import InputError
@@ -18,6 +19,7 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.content_formats import MAGIC_FORMATS, resolve_part_formats
 from detnewton.readers.errors import DataUnavailableError, EmptyShardError, translate_read_errors
 from detnewton.readers.names import (
+    MANIFEST_FILE_NAME,
     FileFormat,
     get_format,
     is_auxiliary,
@@ -36,7 +38,8 @@ from detnewton.readers.stores.locations import resolve_uri as resolve_uri
 _MAX_EMPTY_STREAM_BYTES = 32
 _EMPTY_CHECKSUM_BYTES = 8
 """The size of Hadoop's `.NAME.crc` for an empty file."""
-_SPARK_PART_NAME = re.compile(r"part-([mr]-)?[0-9]{5}")
+_SPARK_PART_NAME = re.compile(r"part-([mr]-[0-9]{5}|[0-9]{5,}-)")
+"""Hadoop writes `part-r-00007`, and Spark `part-00007-JOB-c000.csv`. Neither writes `part-00007.csv`."""
 _REMOTE_THREAD_COUNT = 32
 
 
@@ -44,6 +47,7 @@ class _DirectoryContent(NamedTuple):
     data_entries: Directory
     """Those that may hold current rows, sorted by name."""
     file_lists: list[FileList]
+    orphaned_checksums: list[DataFile]
 
 
 def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
@@ -97,7 +101,11 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
     for name, file in content.data_entries.items():
         child = f"{path}/{name}"
         with _translate_listing_errors(child):
-            if files := [file] if file else _collect_files(_list_tree(store, child, store.list_tree(child)), child):
+            if (
+                files := [file]
+                if file
+                else _collect_files(_list_tree(store, child, store.list_tree(child), path), child)
+            ):
                 table_formats.check_parents(store, path, files, name)
                 for file_list in content.file_lists:
                     check_file_list(file_list, child, {item.path: item for item in files})
@@ -167,13 +175,16 @@ def _list_path(store: FileStore, path: str) -> dict[str, Directory] | DataFile:
                 if file := store.find_file(path):
                     return _detect_format(file)
             raise
-        tree = _list_tree(store, path, list_directory)
+        tree = _list_tree(store, path, list_directory, path)
         table_formats.check_parents(store, path, _collect_files(tree, path))
     return tree
 
 
-def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Directory]) -> dict[str, Directory]:
+def _list_tree(
+    store: FileStore, path: str, list_directory: Callable[[str], Directory], snapshot_path: str
+) -> dict[str, Directory]:
     """Return the data entries of `path` and of each directory below it. Threads overlap the reads of commit markers."""
+    orphaned_checksums: list[DataFile] = []
     tree: dict[str, Directory] = {}
     file_lists: list[tuple[str, FileList]] = []
     paths = [path]
@@ -182,10 +193,14 @@ def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Dire
         contents = map_in_threads(partial(_classify_entries, list_directory), paths, thread_count)
         for parent, content in zip(paths, contents, strict=True):
             tree[parent] = content.data_entries
+            orphaned_checksums += content.orphaned_checksums
             file_lists += [(parent, file) for file in content.file_lists]
         paths = [f"{parent}/{name}" for parent in paths for name, file in tree[parent].items() if file is None]
     for parent, file_list in file_lists:
         check_file_list(file_list, parent, {file.path: file for file in _collect_files(tree, parent)})
+    # A manifest counts an absent file's rows as missing, so that a partial model can be published.
+    if orphaned_checksums and not store.find_file(f"{snapshot_path}/{MANIFEST_FILE_NAME}"):
+        check_orphaned_checksums(orphaned_checksums, _collect_files(tree, path))
     return tree
 
 
@@ -219,7 +234,9 @@ def _classify_entries(
             raise _describe_hidden_data(f"{path}/{name}")
         elif file is None:
             _check_hidden_directory(list_directory, f"{path}/{name}")
-    return _DirectoryContent(entries | resolve_part_formats(entries), list(file_lists.values()))
+    return _DirectoryContent(
+        entries | resolve_part_formats(entries), list(file_lists.values()), list_orphaned_checksums(directory)
+    )
 
 
 def _check_hidden_directory(list_directory: Callable[[str], Directory], path: str) -> None:

@@ -19,6 +19,7 @@ _UNIT_WORDS = {
 }
 """The labels of each unit, longest unit first. A key of one letter is the unit's directive."""
 _UNITS = list(_UNIT_WORDS)
+_UNIT_SECONDS: dict[str | None, int] = {"H": 3600, "M": 60, "S": 1}
 _YEAR = "(?:19[7-9][0-9]|20[0-9]{2})"
 _DATE_START = re.compile(f"(?<![0-9]){_YEAR}")
 _NEXT_FIELD = re.compile(r"(?P<separator>%3A|%20|[-_./: T]?|[-_./ ]?(?P<label>[A-Za-z_]+[-=]?))(?P<digits>[0-9]{1,2})")
@@ -94,6 +95,13 @@ def estimate_time_across_offset(pattern: str, name: str, reference: str) -> int 
     if local_time is None or local_reference_time is None:
         return None
     return reference_time + local_time - local_reference_time - 1
+
+
+def count_labelled_seconds(component: str) -> int:
+    """Return the duration that a component such as `hour=5` or `minute=30` states, or 0 for any other."""
+    if not (match := _NUMBER.search(component)):
+        return 0
+    return int(match[0]) * _UNIT_SECONDS.get(_find_counter_unit(component[: match.start()]), 0)
 
 
 def has_time_label(component: str) -> bool:

@@ -11,6 +11,9 @@ from detnewton.errors import InputError
 
 SUCCESS_MARKER = "_SUCCESS"
 """The file that marks a snapshot as complete, unless the schedule names another."""
+MANIFEST_FILE_NAME = "_manifest.json"
+SPARK_JOB_ID = r"-[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+"""A pattern for what follows the task's number in the name of a part."""
 
 
 class FileFormat(enum.Enum):

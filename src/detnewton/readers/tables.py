@@ -35,6 +35,7 @@ from detnewton.readers.parquet.byte_ranges import plan_inputs, read_tail
 from detnewton.readers.parquet.pages import ParquetLayout, SpanPages, open_parquet_reader
 from detnewton.readers.parquet.span_input import SpanInput
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, ReadAhead
+from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.table_file import (
     BATCH_ROW_COUNT,
     MAX_SPAN_BYTES,
@@ -184,6 +185,7 @@ def open_stored_table(
             "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
             "convert or rename it, with a leading '.' if it is not data"
         )
+    file = attach_checksums(file)
     if file.format is FileFormat.PARQUET:
         deleted_rows = file.metadata.deleted_rows if file.metadata else b""
         return omit_deleted_rows(_open_parquet(file), deleted_rows) if deleted_rows else _open_parquet(file)

@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 
 from detnewton.datasets.partitions import PartitionFilter
 from detnewton.datasets.snapshots import check_remote_ancestors, find_files
+from detnewton.datasets.table_formats import list_if_readable
 from detnewton.datasets.table_logs.base import (
     WHOLE_TABLE,
     LoggedFile,
@@ -21,7 +22,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.splits import FileEntry
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import FileFormat
-from detnewton.readers.stores.data_file import DataFile
+from detnewton.readers.stores.data_file import DataFile, FileStore
 from detnewton.readers.stores.locations import URI_SCHEME, resolve_uri
 
 CATALOG_PREFIX = "iceberg://"
@@ -38,13 +39,22 @@ def detect_table_format(root: str | None) -> str | None:
     if is_metadata_uri(root):
         return "iceberg"
     store, path = resolve_uri(root)
-    # Credentials may be limited to the snapshots. The listing of a directory still refuses a table's files.
-    with translate_read_errors(f"cannot list {path}"), suppress(PermissionError, UnicodeError):
-        if any(store.find_file(f"{path}/_delta_log/{name}") for name in ("_last_checkpoint", f"{0:020d}.json")):
+    with translate_read_errors(f"cannot list {path}"), suppress(UnicodeError):
+        with suppress(PermissionError):
+            return _probe_table_format(store, path)
+        # The response to HEAD has no body, so only a listing tells an expired token from limited credentials.
+        if list_if_readable(store.list_directory, f"{path}/_delta_log"):
             return "delta"
-        if store.find_file(f"{path}/metadata/version-hint.text"):
-            return "iceberg"
+        # Credentials may be limited to the snapshots. The listing of a directory still refuses a table's files.
+        with suppress(PermissionError):
+            return _probe_table_format(store, path)
     return None
+
+
+def _probe_table_format(store: FileStore, path: str) -> str | None:
+    if any(store.find_file(f"{path}/_delta_log/{name}") for name in ("_last_checkpoint", f"{0:020d}.json")):
+        return "delta"
+    return "iceberg" if store.find_file(f"{path}/metadata/version-hint.text") else None
 
 
 def open_table_log(root: str | None, version: str | None = None) -> TableLog | None:

@@ -13,8 +13,8 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.formats.settings import CsvDialect
 from detnewton.model.cell_text import collect_evidence, list_decimals, parse_number
 from detnewton.readers.csv.header import LINE_COLUMN, EmptyRows, open_text, read_header
+from detnewton.readers.csv.truncation import check_last_line
 from detnewton.readers.file_context import TextFormat, scan_evidence
-from detnewton.readers.stores.hadoop_checksums import check_file_end
 from detnewton.readers.table_file import RowSpan, TableFile, TextSource, merge_batches
 
 if TYPE_CHECKING:
@@ -25,8 +25,8 @@ _FORMAT_KEY = b"detnewton.text_format"
 
 def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_span_bytes: int) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
-    check_file_end(file)
     header = read_header(file, dialect)
+    check_last_line(file)
     columns = dict(zip(header.names, zip(*header.sample_rows, strict=True), strict=False))
     evidence = {name: collect_evidence(cells) for name, cells in columns.items()}
     # Between commas, a cell such as "3,17" may be a list. It is taken for one if another column has decimal points.

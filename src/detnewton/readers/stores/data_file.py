@@ -3,6 +3,7 @@
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 
 import msgspec
 import pyarrow as pa
@@ -12,7 +13,9 @@ from detnewton.formats.splits import FileMetadata
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.readers.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.readers.names import FileFormat, get_codec
-from detnewton.readers.stores.downloads import ByteRange, PositionedInput, ReadAhead, download_range
+from detnewton.readers.stores.chunk_checksums import ChunkChecksums
+from detnewton.readers.stores.downloads import ByteRange, PositionedInput, PrefixInput, ReadAhead, download_range
+from detnewton.readers.stores.etag_checks import verify_sequential_reads
 from detnewton.readers.stores.page_hashes import PageHashes, ReadObserver
 
 Directory = dict[str, "DataFile | None"]
@@ -29,6 +32,8 @@ class FileStore(ABC):
     """A file system or a bucket. Any thread may call it, and a failure raises `OSError`."""
 
     is_local = False
+    has_md5_etags = True
+    """False once an object's content has not matched an ETag of that form in two equal reads."""
 
     @abstractmethod
     def find_file(self, path: str) -> "DataFile | None":
@@ -89,11 +94,15 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
     def count_reads(self, count_bytes: Callable[[int], object] | None) -> "DataFile":
         """Return an equal file that passes the size of each read to `count_bytes`."""
-        return msgspec.structs.replace(self, observer=ReadObserver(count_bytes, self.observer.page_hashes))
+        return msgspec.structs.replace(self, observer=replace(self.observer, count_bytes=count_bytes))
 
     def hash_reads(self, page_hashes: PageHashes | None) -> "DataFile":
         """Return an equal file that passes each buffer that it reads to `page_hashes`."""
-        return msgspec.structs.replace(self, observer=ReadObserver(self.observer.count_bytes, page_hashes))
+        return msgspec.structs.replace(self, observer=replace(self.observer, page_hashes=page_hashes))
+
+    def verify_reads(self, checksums: ChunkChecksums) -> "DataFile":
+        """Return an equal file whose reads raise `InputError` unless they match `checksums`."""
+        return msgspec.structs.replace(self, observer=replace(self.observer, checksums=checksums))
 
     def buffer_ends(self) -> "DataFile":
         """Return an equivalent file whose CSV or Arrow schema can be read repeatedly without a request."""
@@ -106,7 +115,12 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 
     def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
         """Yield the bytes in the non-empty `range(start, stop)`, with one request."""
-        for block in self.store.read_blocks(self, start, stop):
+        if checksums := self.observer.checksums:
+            blocks = self.store.read_blocks(self, *checksums.expand_range(start, stop))
+            blocks = checksums.verify_blocks(blocks, start, stop)
+        else:
+            blocks = self.store.read_blocks(self, start, stop)
+        for block in blocks:
             self.observer.record_read(start, block)
             start += len(block)
             yield block
@@ -115,7 +129,8 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """A remote file is prefetched from start to end. Use `read_blocks` for a part of it."""
         if self.is_local:
             return pa.PythonFile(self.open_local_input(), "r") if self.observer.is_active else pa.OSFile(self.path)
-        return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
+        read_prefix = ReadAhead(self, [(0, self.size)], self.head, self.tail).read_prefix
+        return pa.PythonFile(PrefixInput(self.size, verify_sequential_reads(self, read_prefix)), "r")
 
     def open_local_input(self) -> "LocalInput":
         return LocalInput(self)
@@ -170,7 +185,11 @@ class LocalInput(PositionedInput):
 
     def read_range(self, start: int, stop: int) -> memoryview:
         """The result is shorter if the file has been truncated."""
-        content = self._read_unobserved_range(start, stop)
+        if (checksums := self._file.observer.checksums) and start < stop:
+            content = self._read_unobserved_range(*checksums.expand_range(start, stop))
+            content = next(checksums.verify_blocks([content], start, stop), content[:0])
+        else:
+            content = self._read_unobserved_range(start, stop)
         self._file.observer.record_read(start, content)
         return content
 

@@ -8,8 +8,9 @@ import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache
-from itertools import chain, filterfalse
-from urllib.parse import SplitResult, urlsplit
+from itertools import filterfalse
+from typing import TYPE_CHECKING
+from urllib.parse import SplitResult, parse_qsl, urlsplit
 
 from pyarrow import NativeFile, fs
 
@@ -18,11 +19,17 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import get_format, sort_names
 from detnewton.readers.stores.data_file import DataFile, Directory, FileStore, build_tree
 
+if TYPE_CHECKING:
+    from detnewton.readers.stores.gcs_prefixes import PrefixLister
+
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 _URL_QUERY = re.compile(r"(https?://[^\s?]+)\?[^\s']+")
 _AZURE_REFUSAL = re.compile(r"Azure Error: \[\w*\] 40[13] .*")
 _AZURE_VERSION_SECONDS = 1.0
 """The resolution of its modification times."""
+_GCS_RETRY_LIMIT_SECONDS = 16
+"""Unless the URI has `retry_limit_seconds`. Arrow's default is 15 minutes."""
+_MAX_LISTING_COUNT = 4
 _BLOCK_BYTES = 8 * 2**20
 _LOCAL_BLOCK_BYTES = 2**20
 """Each stalled read holds one block, and all of them may resume at once."""
@@ -118,40 +125,68 @@ class _GcsStore(_ArrowStore):
         from detnewton.readers.stores.gcs_prefixes import PrefixLister
 
         super().__init__(filesystem)
-        self._lister = None
+        self._lister: PrefixLister | None = None
         with suppress(NotImplementedError):
             self._lister = PrefixLister(uri)
 
-    def list_directory(self, path: str) -> Directory:
-        return self._list_entries(path, is_recursive=self._lister is None)[path]
-
     def _list_entries(self, path: str, *, is_recursive: bool) -> dict[str, Directory]:
-        """Arrow and obstore take an error document with status 200 for the last page, so a second request checks it."""
-        if (lister := self._lister) is None:
+        """Arrow and obstore take an error document with status 200 for the last page, so further requests check it."""
+        from detnewton.readers.stores.gcs_prefixes import UnsupportedApiError
+
+        tree = None
+        try:
+            tree = self._list_with_check(lister, path, is_recursive) if (lister := self._lister) else None
+        except NotImplementedError as error:
+            self._lister = None if isinstance(error, UnsupportedApiError) else self._lister
+        if (tree := self._list_repeatedly(path) if tree is None else tree) == {}:
+            raise FileNotFoundError(f"no object has the prefix {path}/")
+        return tree
+
+    def _list_once(self, path: str, is_recursive: bool) -> dict[str, Directory]:
+        """The result is empty if `path` is absent."""
+        try:
             return super()._list_entries(path, is_recursive=is_recursive)
+        except FileNotFoundError:
+            return {}
 
+    def _list_with_check(self, lister: "PrefixLister", path: str, is_recursive: bool) -> dict[str, Directory]:
         def is_listed(relative_path: str) -> bool:
+            relative_path = relative_path if is_recursive else relative_path.partition("/")[0]
             parent, _, name = f"{path}/{relative_path}".rpartition("/")
-            return name in tree.get(parent, ()) if is_recursive else relative_path.partition("/")[0] in tree[path]
+            return name in tree.get(parent, ())
 
-        omitted_path = None
+        omitted_paths: list[str] | None = None
         for _ in range(2):
-            tree = super()._list_entries(path, is_recursive=is_recursive)
-            if is_recursive:
-                paths = (file.path for directory in tree.values() for file in directory.values() if file)
-                object_names, offset = list[str](), max(paths, default="")[len(path) + 1 :]
-            else:
+            tree, object_names = self._list_once(path, is_recursive), list[str]()
+            if tree and not is_recursive:
                 subdirectories, object_names = lister.list_children(path)
                 tree[path] |= dict.fromkeys(subdirectories)
-                # "0" is the character after "/", so the offset follows every object of a subdirectory.
-                offset = max([*object_names, *(f"{name}0" for name in subdirectories)], default="")
+                last_name = max([*object_names, *(f"{name}/" for name in subdirectories)], default="")
+            else:
+                last_name = _find_last_path(tree)[len(path) + 1 :]
             # A directory that is being written may have a newer object at every check.
-            if omitted_path and is_listed(omitted_path):
+            if omitted_paths and all(map(is_listed, omitted_paths)):
                 return tree
-            other_paths = chain(object_names, lister.iterate_objects(path, offset))
-            if not (omitted_path := next(filterfalse(is_listed, other_paths), None)):
+            later_paths = lister.list_objects_after(path, last_name)
+            omitted_paths = None if later_paths is None else list(filterfalse(is_listed, [*object_names, *later_paths]))
+            if omitted_paths == []:
                 return tree
-        raise ConnectionError(f"the listing of {path} is incomplete: it omits {omitted_path}")
+        cause = f"it omits {omitted_paths[0]}" if omitted_paths else f"the request that checks it omits {last_name}"
+        raise ConnectionError(f"the listing of {path} is incomplete: {cause}")
+
+    def _list_repeatedly(self, path: str) -> dict[str, Directory]:
+        """Without the XML API, return a listing that ends at the same object as the previous one, or keeps growing.
+
+        Only a recursive listing has the subdirectories without marker objects.
+        """
+        last_paths: list[str] = []
+        for _ in range(_MAX_LISTING_COUNT):
+            last_paths.append(_find_last_path(tree := self._list_once(path, True)))
+            if last_paths[-2:] == [max(last_paths)] * 2:
+                return tree
+        if last_paths == sorted(set(last_paths)):
+            return tree
+        raise ConnectionError(f"the listing of {path} is incomplete: only one of its repetitions has {max(last_paths)}")
 
     def _check_encoding(self, source: NativeFile) -> None:
         metadata = source.metadata()
@@ -161,6 +196,10 @@ class _GcsStore(_ArrowStore):
                 "it has Content-Encoding: gzip, so GCS decompresses it and serves no byte ranges: upload it "
                 "without that encoding, with a name such as NAME.csv.gz if it is compressed"
             )
+
+
+def _find_last_path(tree: dict[str, Directory]) -> str:
+    return max((file.path for entries in tree.values() for file in entries.values() if file and file.size), default="")
 
 
 class _LocalStore(_ArrowStore):
@@ -217,6 +256,8 @@ def _resolve_uri(uri: str) -> tuple[FileStore, str]:
         return LOCAL_STORE, os.path.normpath(uri)
     # Messages omit the URI, which may contain credentials.
     scheme = uri.partition(":")[0]
+    if scheme in ("gs", "gcs") and "retry_limit_seconds" not in dict(parse_qsl(query := urlsplit(uri).query)):
+        uri = f"{uri.removesuffix('?')}{'&' if query else '?'}retry_limit_seconds={_GCS_RETRY_LIMIT_SECONDS}"
     try:
         if scheme == "s3":
             from detnewton.readers.stores.s3_store import resolve_s3_uri  # Its libraries take 0.2 s to import.

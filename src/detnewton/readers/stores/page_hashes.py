@@ -10,6 +10,7 @@ import xxhash
 
 from detnewton.formats.block_lists import HASH_PAGE_BYTES, HashBlock, find_hash_pages
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
+from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 
 _HASH_BYTES = 8
 
@@ -143,10 +144,11 @@ class ReadObserver:
 
     count_bytes: Callable[[int], object] | None = field(default=None, compare=False)
     page_hashes: PageHashes | None = field(default=None, compare=False)
+    checksums: ChunkChecksums | None = field(default=None, compare=False)
 
     @property
     def is_active(self) -> bool:
-        return bool(self.count_bytes or self.page_hashes)
+        return bool(self.count_bytes or self.page_hashes or self.checksums)
 
     def record_read(self, offset: int, content: memoryview) -> None:
         if self.count_bytes:

@@ -22,7 +22,7 @@ from botocore.credentials import Credentials
 from botocore.exceptions import BotoCoreError, ClientError, CredentialRetrievalError, NoCredentialsError
 
 from detnewton.errors import InputError
-from detnewton.readers.errors import FILE_CHANGED_MESSAGE, BucketAbsentError
+from detnewton.readers.errors import FILE_CHANGED_MESSAGE, BucketAbsentError, ExpiredTokenError
 from detnewton.readers.names import FileFormat, get_format, is_auxiliary, is_hidden
 from detnewton.readers.stores.data_file import DataFile, Directory, FileStore, build_tree
 from detnewton.readers.stores.s3_listing import BucketLister
@@ -147,7 +147,7 @@ class _S3Store(FileStore):
             cause = _summarize_error(error)
             if re.search(r"status code: 40[13]|ExpiredToken|InvalidToken", cause):
                 self._client = self._credentials = None  # The next request looks for credentials again.
-                raise PermissionError(
+                raise (ExpiredTokenError if "ExpiredToken" in cause else PermissionError)(
                     f"access to bucket {self.bucket} is denied: check the access key and its permissions ({cause})"
                 ) from None
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else ConnectionError)(cause) from None

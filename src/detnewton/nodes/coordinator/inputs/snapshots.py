@@ -210,6 +210,9 @@ class SnapshotInspector:
             raise InputError(describe_staging(name, staging_path))
         manifest_files = self._read_manifest_files(name) if is_directory else {}
         manifest = _decode_manifests(manifest_files, None)
+        cause = None if manifest else describe_numbered_files(name, (entry.path for entry in files.entries))
+        if cause and not self.has_marker(name):
+            raise InputError(cause)
         shards = self._build_expectations(files.entries, manifest)
         _check_listed_shards(name, shards)
         return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)

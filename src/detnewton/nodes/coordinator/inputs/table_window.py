@@ -16,6 +16,7 @@ from detnewton.datasets.table_logs.roots import build_table_entries, is_metadata
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.pattern_derivation import count_labelled_seconds
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.snapshot_pattern import (
     format_snapshot_name,
@@ -139,9 +140,12 @@ class PartitionCompletion:
         return early_row_excess >= 0
 
     def _parse_start_time(self, name: str) -> int:
-        """Return the Unix time that the components of `name` before any counter state, or else 0."""
+        """Return the Unix time that `name` states, or else 0. Counters such as `hour=5` add to the preceding date."""
         prefixes = [prefix for prefix in list_prefix_patterns(self._pattern) if not get_time_scale(prefix)]
-        return (parse_logical_time(prefixes[-1], "/".join(name.split("/")[: len(prefixes)])) or 0) if prefixes else 0
+        components = name.split("/")
+        if not (date_time := prefixes and parse_logical_time(prefixes[-1], "/".join(components[: len(prefixes)]))):
+            return 0
+        return date_time + sum(map(count_labelled_seconds, components[len(prefixes) :]))
 
     def _read_files(self, name: str) -> list[LoggedFile] | None:
         """Return the files that have rows, or None if they cannot be read, which a retrain reports."""
