@@ -29,3 +29,16 @@ def test_sketch_matches_the_sorted_column(name, dtype):
     assert sorted(zip(values[counts > 0], counts[counts > 0], strict=True)) == sorted(expected_tails.items())
     others = cells[~np.isin(cells, list(expected_tails))]
     assert interior == pytest.approx([len(others), others.mean(), others.var()] if len(others) else [0] * 3, rel=1e-11)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+@pytest.mark.parametrize("name", COLUMNS)
+def test_histogram_of_a_column_equals_the_merged_histograms_of_its_cells(name, dtype):
+    column, whole, parts = np.array(COLUMNS[name], dtype), SketchSum(), SketchSum()
+    whole.add_values("x", column)
+    for part in np.array_split(column[::-1].astype(float), 300):
+        parts.add_values("x", part)
+    assert parts.histograms.merge_columns() == whole.histograms.merge_columns()
+    bins = np.frombuffer(whole.histograms.merge_columns()["x"][257:], np.uint64).reshape(-1, 4)
+    assert len(bins) <= 32
+    assert bins[:, 0].sum() == (np.abs(column.astype(float)) <= MAX_MAGNITUDE).sum()

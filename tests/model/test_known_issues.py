@@ -69,19 +69,3 @@ def test_binary_categories_that_differ_in_padding_bytes_stay_distinct(tmp_path):
     with suppress(InputError):
         categories = train_model(tmp_path, categorical=("code",)).encoding.columns[0].categories
         check_expectation(len(categories) == 3, categories)
-
-
-@pytest.mark.parametrize(
-    "outlier_count",
-    [3, pytest.param(10, marks=expect_known_issue("the origin omits only four extreme values on each side"))],
-)
-def test_distinct_outliers_do_not_change_the_slope_of_a_column_with_nulls(tmp_path, outlier_count):
-    generator, row_count = np.random.default_rng(0), 20_000
-    values = generator.normal(size=row_count)
-    labels = generator.logistic(size=row_count) < values - 2
-    values[:outlier_count], labels[:outlier_count] = 1e9 * np.arange(1, outlier_count + 1), True
-    values[100::500] = np.nan
-    pq.write_table(pa.table({"x": values, "label": labels}), tmp_path / "rows.parquet")
-    model = train_model(tmp_path, missing="indicator")
-    slope = model.coefficients[model.feature_names.index("x")]
-    check_expectation(slope == pytest.approx(1, rel=0.1), slope)

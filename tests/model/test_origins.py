@@ -8,10 +8,13 @@ import pytest
 from scipy.special import expit
 
 from detnewton import Model
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.splits import SplitSize
 from detnewton.model.encoder import compute_feature
 from detnewton.model.encoding import Encoding, InputColumn
 from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.origins import assign_origins
+from detnewton.objective.profile import ProfileSum, SplitProfile
 from testing.commands import run_command
 from tests.model.training import compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
 
@@ -86,7 +89,7 @@ def choose_origin(parts, previous_origin=None):
     encoding, previous = (
         Encoding(columns=(InputColumn("x", has_indicator=True, origin=origin),)) for origin in (None, previous_origin)
     )
-    return assign_origins(encoding, total.merge_columns(), previous if previous_origin else None).columns[0].origin
+    return assign_origins(encoding, total, previous if previous_origin else None).columns[0].origin
 
 
 def test_origin_ignores_outliers_and_the_order_of_the_parts():
@@ -113,3 +116,56 @@ def test_previous_origin_is_kept_only_near_the_cells(previous_origin, expected):
 def test_float32_column_does_not_round_the_origin():
     feature, _ = InputColumn("x", has_indicator=True, origin=1_800_000_001.0).list_features()
     assert compute_feature(feature, np.array([2, np.nan], np.float32)).tolist() == [2, 1_800_000_001]
+
+
+CLEAN_COLUMNS = {
+    "normal": lambda generator: generator.normal(size=20_000),
+    "flag": lambda generator: generator.integers(0, 2, 20_000),
+    "counts": lambda generator: generator.poisson(8, 20_000),
+    "years": lambda generator: generator.integers(2015, 2027, 20_000),
+    "times": lambda generator: 1.8e9 + generator.integers(0, 3600, 20_000),
+    "narrow": lambda generator: -1e12 + generator.normal(size=20_000),
+}
+
+
+@pytest.mark.parametrize("outlier_count", [5, 10, 100, 2000])
+@pytest.mark.parametrize("name", CLEAN_COLUMNS)
+def test_origin_ignores_distinct_outliers_in_any_division_and_order(name, outlier_count):
+    for seed, signs in enumerate([[1], [-1], [1, -1]] * 4):
+        generator = np.random.default_rng(seed)
+        clean = CLEAN_COLUMNS[name](generator)
+        distances = clean.std() * 10 ** generator.uniform(*np.sort(generator.uniform(4, 15, 2)), outlier_count)
+        values = np.append(clean, clean.mean() + generator.choice(signs, outlier_count) * distances)
+        origin = choose_origin([values]) or 0
+        assert abs(origin - np.median(clean)) < 10 * clean.std()
+        assert (choose_origin([values], previous_origin=values[-1]) or 0) == origin
+        for ordered in np.sort(values), generator.permutation(values):
+            parts = np.split(ordered, np.sort(generator.integers(0, len(values), 20)))
+            assert (choose_origin(parts) or 0) == pytest.approx(origin, rel=1e-14, abs=1e-3 * clean.std())
+
+
+@pytest.mark.parametrize(("old_part_count", "max_origin"), [(3, 3), (4, np.inf)])
+def test_origin_is_chosen_from_profiles_of_which_some_lack_a_histogram(old_part_count, max_origin):
+    generator, total = np.random.default_rng(0), ProfileSum()
+    for index in range(4):
+        (part := SketchSum()).add_values("x", np.append(generator.normal(size=1000), 1e9 * generator.random(10)))
+        fields = {"size": SplitSize(1010, 1010.0), "category_counts": {}, "missing_columns": ["x"]}
+        fields["sketches"] = part.merge_columns()
+        if index >= old_part_count:
+            fields["histograms"] = part.histograms.merge_columns()
+        total.add_profile(decode_value(encode_value(fields), SplitProfile))
+    encoding = assign_origins(total.build_encoding(["x"], allows_missing=True), total.sketches, None)
+    assert abs(encoding.columns[0].origin) < max_origin
+
+
+@pytest.mark.parametrize(("outlier_count", "signs"), [(3, [1]), (10, [1]), (300, [1, -1])])
+def test_distinct_outliers_do_not_change_the_slope_of_a_column_with_nulls(tmp_path, outlier_count, signs):
+    generator, row_count = np.random.default_rng(0), 20_000
+    values = generator.normal(size=row_count)
+    labels = generator.logistic(size=row_count) < values - 2
+    values[:outlier_count] = 1e9 * np.arange(1, outlier_count + 1) * generator.choice(signs, outlier_count)
+    labels[:outlier_count] = values[:outlier_count] > 0
+    values[400::500] = np.nan
+    frame = pd.DataFrame({"x": values, "label": labels})
+    model = train_model(tmp_path, [frame[:5000], frame[5000:]])
+    assert model.coefficients[model.feature_names.index("x")] == pytest.approx(1, rel=0.1)

@@ -120,6 +120,7 @@ def profile_split(
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
         sketches=sketches.merge_columns(),
+        histograms=sketches.histograms.merge_columns(),
         samples=sample_sum.samples,
     )
 

@@ -4,24 +4,23 @@ journal/decisions/column-origins.md.
 A model's indicator coefficient includes the term of the origin, so a reader replaces a missing cell by 0.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from detnewton.model.encoding import Encoding, InputColumn
-from detnewton.objective.column_sketch import estimate_quantiles
-
-_MAX_ORIGIN_DISTANCE = 2
-"""From the interval between the outer quantiles, in multiples of its width."""
+from detnewton.objective.column_sketch import Quantiles, SketchSum, estimate_quantiles
 
 
-def assign_origins(encoding: Encoding, sketches: Mapping[str, bytes], previous_encoding: Encoding | None) -> Encoding:
+def assign_origins(encoding: Encoding, total: SketchSum, previous_encoding: Encoding | None) -> Encoding:
     """Return `encoding` with an origin for each numeric column that has an indicator."""
     previous_columns = previous_encoding.columns if previous_encoding else ()
     previous_origins = {column.name: column.origin or 0.0 for column in previous_columns if _needs_origin(column)}
+    histograms = total.histograms.merge_columns()
+    quantiles = {name: estimate_quantiles(item, histograms.get(name)) for name, item in total.merge_columns().items()}
     columns = (
-        replace(column, origin=_choose_origin(sketches.get(column.name), previous_origins.get(column.name)) or None)
+        replace(column, origin=_choose_origin(quantiles.get(column.name), previous_origins.get(column.name)) or None)
         if _needs_origin(column)
         else column
         for column in encoding.columns
@@ -33,14 +32,11 @@ def _needs_origin(column: InputColumn) -> bool:
     return column.has_indicator and column.categories is None
 
 
-def _choose_origin(sketch: bytes | None, previous_origin: float | None) -> float | None:
+def _choose_origin(quantiles: Quantiles | None, previous_origin: float | None) -> float | None:
     """Return the median, or `previous_origin` while it is near the cells, because a change reloads cached rows."""
-    if not (quantiles := estimate_quantiles(sketch) if sketch else None):
+    if quantiles is None or (previous_origin is not None and quantiles.is_near(previous_origin)):
         return previous_origin
-    low, median, high = quantiles
-    distance = _MAX_ORIGIN_DISTANCE * (high - low)
-    is_near = previous_origin is not None and low - distance <= previous_origin <= high + distance
-    return previous_origin if is_near else median
+    return quantiles.median
 
 
 def compute_origin_terms(point: np.ndarray, feature_names: Sequence[str], encoding: Encoding | None) -> np.ndarray:

@@ -36,6 +36,8 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
+    histograms: dict[str, bytes] = {}
+    """Of the columns of `sketches`. Workers of release 0.5.0 omit them."""
     samples: dict[str, bytes] = {}
     """By column of the setting `bucket`."""
 
@@ -80,6 +82,7 @@ class ProfileSum:
         for name, counts in profile.category_counts.items():
             self._counts[name].update(counts)
         self.sketches.add_columns(profile.sketches)
+        self.sketches.histograms.add_columns(profile.histograms)
         self.sample_sum.add_samples(profile.samples)
 
     def add_sum(self, other: "ProfileSum") -> None:
@@ -87,6 +90,7 @@ class ProfileSum:
         for name, counts in other._counts.items():
             self._counts[name].update(counts)
         self.sketches.add_columns(other.sketches.merge_columns())
+        self.sketches.histograms.add_columns(other.sketches.histograms.merge_columns())
         self.sample_sum.add_samples(other.sample_sum.samples)
 
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
@@ -144,5 +148,6 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         sketches=total.sketches.merge_columns(),
+        histograms=total.sketches.histograms.merge_columns(),
         samples=total.sample_sum.samples,
     )

@@ -119,7 +119,7 @@ class ProfileRound:
         encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
         if id_fields := assign_edges(self._id_fields, total.sample_sum.samples, previous_encoding):
             encoding = replace(encoding, id_fields=id_fields)
-        return assign_origins(encoding, total.sketches.merge_columns(), previous_encoding)
+        return assign_origins(encoding, total.sketches, previous_encoding)
 
     def sum_profiles(self) -> ProfileSum:
         total = ProfileSum()
