@@ -16,6 +16,7 @@ from detnewton.objective.column_sketch import SketchSum
 from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum, SplitProfile
 from testing.commands import run_command
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.model.training import compute_encoded_gap, publish_snapshot, run_single_replica, write_frames
 
 DAY_SECONDS = 86_400
@@ -169,3 +170,10 @@ def test_distinct_outliers_do_not_change_the_slope_of_a_column_with_nulls(tmp_pa
     frame = pd.DataFrame({"x": values, "label": labels})
     model = train_model(tmp_path, [frame[:5000], frame[5000:]])
     assert model.coefficients[model.feature_names.index("x")] == pytest.approx(1, rel=0.1)
+
+
+@expect_known_issue("a bin's sample is of distinct values, whatever their counts")
+def test_origin_ignores_outliers_that_share_the_bin_of_the_median():
+    values = np.concatenate([np.arange(2015, 2027).repeat(2000), 3000 + np.arange(1000), 2.0 ** np.arange(12, 120)])
+    origin = choose_origin([values])
+    check_expectation(2000 < origin < 2040, origin)
