@@ -1,10 +1,9 @@
-"""Open bugs of the evaluation of the model in service."""
+"""Which rows the evaluation of the model in service covers, and whether that model was trained on them."""
 
 import numpy as np
 import pytest
 
-from testing.known_issues import check_expectation, expect_known_issue
-from testing.retrains import retrain_hour
+from testing.retrains import publish_retrain, retrain_hour, run_retrain
 from testing.shards import build_columns, write_columns
 
 
@@ -17,15 +16,29 @@ def test_row_count_includes_a_file_whose_weights_are_all_zero(start_cluster, tmp
     cluster = start_cluster(tmp_path / "data", f"--workers={worker_count}", "--weight=w", replica_count=1)
     assert retrain_hour(cluster, 1).state == "published"
     row_count = retrain_hour(cluster, 2).served_evaluation.row_count
-    check_expectation(row_count == 10_000, row_count)
+    assert row_count == 10_000
 
 
-@expect_known_issue("a snapshot is recognized by its name")
-def test_new_rows_under_the_served_name_are_not_in_sample(start_cluster, tmp_path):
-    write_columns(path := tmp_path / "data/hour-1/part.parquet", build_columns(5000, seed=1))
-    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
-    assert retrain_hour(cluster, 1).state == "published"
-    write_columns(path, build_columns(6000, seed=2))
-    evaluation = retrain_hour(cluster, 1).served_evaluation
-    assert evaluation.row_count == 6000
-    check_expectation(not evaluation.is_in_sample, evaluation.is_in_sample)
+@pytest.mark.parametrize(
+    ("name", "settings"),
+    [("latest", {}), ("hour-1", {"window": 2}), ("hour-1", {"gate": False}), ("hour-1", {"holdout_fraction": 0.01})],
+)
+def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, tmp_path, name, settings):
+    columns, path = build_columns(5000, seed=1), tmp_path / f"data/{name}/part.parquet"
+    for directory in path.parent, tmp_path / "data/hour-0":
+        write_columns(directory / path.name, columns if directory == path.parent else build_columns(5000, seed=0))
+        (directory / "_SUCCESS").touch()
+    client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
+    publish_retrain(client, name, **settings)
+    replacements = {
+        "more new rows": (build_columns(6000, seed=2), False),
+        "as many new rows": (build_columns(5000, seed=3), False),
+        "new rows with the same labels": (build_columns(5000, seed=4) | {"label": columns["label"]}, False),
+        "reversed": ({column: values[::-1] for column, values in columns.items()}, True),
+        "corrected": ({column: values[25:] for column, values in columns.items()}, True),
+        "late labels": (columns | {"label": np.where(np.arange(5000) % 50, columns["label"], 1)}, True),
+    }
+    for change, (replacement, expected) in replacements.items():
+        write_columns(path, replacement)
+        (path.parent / "_SUCCESS").touch()
+        assert run_retrain(client, name, publish=False, **settings).served_evaluation.is_in_sample == expected, change

@@ -26,6 +26,8 @@ class TrainedSnapshot(msgspec.Struct, frozen=True, array_like=True):
     """See `Review.logical_times`."""
     class_weights: tuple[float, float] | None = None
     """The weight sums of its training rows and of their clicks. They change if other rows are held out."""
+    means: NamedTable | None = None
+    """See `summarize_means`. Only the newest snapshot has them."""
 
 
 class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):

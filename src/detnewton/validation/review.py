@@ -67,6 +67,8 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """`profiles` without the newest snapshot, if it has a shifted column, so that the next window judges it again."""
     value_checks: list[FailedCheck] = []
     """The newest snapshot's default values, and its contradiction of a majority."""
+    newest_means: NamedTable | None = None
+    """The newest snapshot's `TrainedSnapshot.means`."""
 
 
 class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):

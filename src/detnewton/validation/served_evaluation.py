@@ -8,7 +8,7 @@ from detnewton.formats.reports import ServedEvaluation
 from detnewton.validation.review import Review
 
 
-def evaluate_served_model(review: Review) -> ServedEvaluation | None:
+def evaluate_served_model(review: Review, is_in_sample: bool) -> ServedEvaluation | None:
     """Return None if no round has scored a model in service, or if a part of its margin is unknown."""
     if review.input_change.has_unknown_mean or review.input_change.lacks_coefficients:
         return None
@@ -24,7 +24,7 @@ def evaluate_served_model(review: Review) -> ServedEvaluation | None:
         version=review.served_version,
         snapshot=review.snapshots[0],
         weight_sum=sums.weight_sum,
-        is_in_sample=0 in review.find_shared_ages(),
+        is_in_sample=is_in_sample,
         is_estimate=sums.is_estimate,
         calibration_bins=build_calibration_bins(
             *sums.weight_sum * np.array([non_clicks + clicks, predicted_clicks, clicks])

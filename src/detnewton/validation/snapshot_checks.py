@@ -51,6 +51,7 @@ from detnewton.validation.named_table import NamedTable
 from detnewton.validation.offsets import OffsetFit, measure_offset
 from detnewton.validation.overfitting import compute_losses
 from detnewton.validation.predicted_rates import predict_click_rates
+from detnewton.validation.replaced_rows import has_trained_rows, summarize_means
 from detnewton.validation.review import ColumnDecision, Review
 from detnewton.validation.segments import (
     accept_segments,
@@ -110,13 +111,19 @@ def validate_round(
         return _WindowValidator(review, update, sum_totals()).validate_optimum(field_fits)
     query = review.build_query(state.settings)
     has_older = len(query.score_ages) > 1 or bool(query.column_ages)
-    if has_older and update.failure is not None and update.state.accepted is not None:
-        _WindowValidator(review, update, sum_totals()).validate_failure(update.failure)
+    if update.failure is not None:
+        is_in_sample = review.keys[0] in review.baseline.served.keys
+        if update.state.accepted is not None and (has_older or review.snapshots[0] in review.baseline.served.snapshots):
+            validator = _WindowValidator(review, update, sum_totals())
+            if has_older:
+                validator.validate_failure(update.failure)
+            is_in_sample = validator.has_served_rows()
+        return WindowValidation(review, [], served_evaluation=evaluate_served_model(review, is_in_sample))
     # An older snapshot's click rate is compared with the prediction of the model in service, which round 1 lacks.
     awaits_scores = len(query.score_ages) > 1 and state.frame is None
     if has_older and review.column_decision is None and update.state.accepted is not None and not awaits_scores:
         review = _WindowValidator(review, update, sum_totals()).validate_loaded_rows()
-    return WindowValidation(review, [], served_evaluation=evaluate_served_model(review) if update.failure else None)
+    return WindowValidation(review, [])
 
 
 class _WindowValidator:
@@ -129,7 +136,17 @@ class _WindowValidator:
         self._window = sum_window(totals, self._settings.half_life, review.snapshot_ages)
         self._verdicts: dict[str, ValidationResult] = {}
         self._comparison = self._compare_losses()
-        self._columns = review.column_decision or self._validate_values(self._validate_columns())
+        self._columns = review.column_decision or self._add_means(self._validate_values(self._validate_columns()))
+
+    def has_served_rows(self) -> bool:
+        """Return whether the model in service was trained on the rows of the newest snapshot, or on nearly all."""
+        review, served = self._review, self._baseline.served
+        if review.keys[0] in served.keys:
+            return True
+        if 0 not in review.find_shared_ages() | review.find_ambiguous_ages():
+            return False
+        trained, totals = served.snapshots[review.snapshots[0]], self._totals[0].overall
+        return has_trained_rows(trained, self._columns.newest_means, totals, self._settings.holdout_fraction)
 
     def validate_loaded_rows(self) -> Review:
         self._validate_older_snapshots()
@@ -197,7 +214,7 @@ class _WindowValidator:
             replace(review.discard_sums(), baseline=baseline),
             violations if settings.gate else [],
             report,
-            evaluate_served_model(review),
+            evaluate_served_model(review, self.has_served_rows()),
         )
 
     def _validate_deviation_changes(self) -> list[FailedCheck]:
@@ -248,7 +265,11 @@ class _WindowValidator:
             self._comparison.summarize_fit() if self._comparison else ServedFit(),
             keys=self._review.keys,
             snapshots={
-                name: TrainedSnapshot(self._review.logical_times.get(age), self._get_class_weights(age))
+                name: TrainedSnapshot(
+                    self._review.logical_times.get(age),
+                    self._get_class_weights(age),
+                    self._columns.newest_means if age == 0 else None,
+                )
                 for age, name in enumerate(self._review.snapshots)
             },
             mean_terms=self._update.coefficients * moments.means,
@@ -379,6 +400,17 @@ class _WindowValidator:
         if baseline.scales[0].find_change(current, names):
             return build_scale_history(current, baseline.scales, names)
         return baseline.scales
+
+    def _add_means(self, decision: ColumnDecision) -> ColumnDecision:
+        review, state = self._review, self._update.state
+        if len(review.keys) == 1 and state.moments:
+            moments = state.moments
+        elif 0 in review.columns:
+            moments = review.columns[0].decode_values()[0]
+        else:
+            return decision
+        effective_size = self._totals[0].overall.effective_size
+        return replace(decision, newest_means=summarize_means(moments, state.feature_names, effective_size))
 
     def _validate_values(self, decision: ColumnDecision) -> ColumnDecision:
         """Add the checks of default values and of contradictions, for the snapshots whose units are fit."""
