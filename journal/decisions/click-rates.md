@@ -1,7 +1,7 @@
 # Click rates as labels
 
 Aggregated exports have one row for many impressions. Their log-loss equals that of a click and a non-click which share the row's weight, and that
-is the definition everywhere: in the kernels, histograms, squared weights, summaries and the gate. So every bound that holds for weighted binary rows
+is the definition everywhere: in the kernels, histograms, squared weights and summaries. So every bound that holds for weighted binary rows
 holds, and `tests/datasets/test_click_rates.py` checks against the solver and scikit-learn on such expanded rows.
 
 | Option | Verdict |
@@ -16,8 +16,7 @@ A fraction needs `weight`. Without one it is more likely a score column that was
 `train` on 1.6 million rows of 100 features, 3 shared cores, alternating: 1.24, 1.31 and 1.25 s before, and 1.24, 1.36 and 1.35 s after the change.
 The same features with rates and weights took 1.43 to 1.52 s.
 
-## Open: the gate's noise
+## The gate's noise
 
-It takes each half of a row for one weighted observation. With up to 10,000 impressions in a row, all 18 healthy hours of 300 or 3,000 rows were published, and
-a loss of two thirds of the clicks was rejected at both sizes. Shuffled rates were rejected at 3,000 rows, but published at 300. Counting impressions
-as independent would be sharper, but a row with rate 0 cannot be told from a binary row with an importance weight, so it needs a declaration.
+The gate first took each half of a row for one weighted observation. That [rejected healthy hours](../bugs/validation/aggregated-click-rates-are-rejected.md)
+and published shuffled ones, so it now counts impressions. A row with rate 0 cannot be told from a binary row with an importance weight, but the other rows of its snapshot can.

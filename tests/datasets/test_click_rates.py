@@ -1,4 +1,4 @@
-"""A row with a click rate equals a click and a non-click that share its weight."""
+"""A row with a click rate equals a click and a non-click that share its weight, or the impressions that it counts."""
 
 import json
 
@@ -17,7 +17,6 @@ from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.statistics.loss_sums import combine_losses
 from detnewton.optimizer.statistics.snapshot_sums import SnapshotQuery
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.loading import load_shard
 from tests.datasets.rows import encode_table, train_model, write_files
 from tests.optimizer.datasets import assert_optimal, split_rows
@@ -59,19 +58,24 @@ def test_summaries_converge_in_one_read():
 
 
 @pytest.mark.parametrize("settings", [{"standard_errors": True}, {"l1": 0.02}])
-def test_model_and_gate_sums_equal_those_of_the_expanded_rows(settings):
+@pytest.mark.parametrize("are_counts", [False, True])
+def test_model_and_gate_sums_equal_those_of_the_expanded_rows(settings, are_counts):
     def compute_values(shard):
         result = Driver(snapshot_query=SnapshotQuery(1, [0], [])).run_retrain([shard], **settings)
         sums = result.rounds[-1].inputs.responses[0].contribution.snapshot_sums
         losses, rows = combine_losses([sums.losses]), build_split_rows(shard.features, shard.labels, shard.weights)
         values = losses.snapshots[0], sums.scores[0].squared_weight_sums, losses.histograms.reshape(2, -1).sum(axis=1)
         errors = json.loads(result.model.encode_json()).get("standard_errors") or []
-        return np.hstack(
-            [*values, rows.squared_weight_sum, rows.moments.click_means, result.model.coefficients, errors]
-        )
+        squares = [] if are_counts else rows.squared_weight_sum
+        return np.hstack([*values, squares, rows.moments.click_means, result.model.coefficients, errors])
 
-    rows = generate_rates(3000)
-    assert_allclose(compute_values(Shard(*rows)), compute_values(expand_rates(*rows)), rtol=1e-3)
+    features, rates, impressions = generate_rates(3000, max_impressions=40 if are_counts else 200)
+    weights = impressions if are_counts else 1.5 * impressions
+    expanded = expand_rates(features, rates, weights)
+    if are_counts:
+        rows = np.repeat(np.arange(6000), np.round(expanded.weights).astype(int))
+        expanded = Shard(expanded.features[rows], expanded.labels[rows], np.ones(len(rows)))
+    assert_allclose(compute_values(Shard(features, rates, weights)), compute_values(expanded), rtol=1e-3)
 
 
 def test_id_model_and_its_metrics_agree_with_scikit_learn(tmp_path):
@@ -90,7 +94,7 @@ def test_id_model_and_its_metrics_agree_with_scikit_learn(tmp_path):
     assert metrics["click_rate"] == pytest.approx(np.average(rates, weights=impressions))
 
 
-@pytest.mark.parametrize("row_count", [3000, pytest.param(100, marks=expect_known_issue("noise is estimated by row"))])
+@pytest.mark.parametrize("row_count", [3000, 100])
 def test_gate_publishes_healthy_hours_and_rejects_lost_or_shuffled_clicks(tmp_path, start_cluster, row_count):
     (root := tmp_path / "root").mkdir()
     client, states = start_cluster(root, "--workers=1", replica_count=1).client, []
@@ -100,7 +104,7 @@ def test_gate_publishes_healthy_hours_and_rejects_lost_or_shuffled_clicks(tmp_pa
         write_files(root / f"hour-{hour}", {"a.parquet": content, "_SUCCESS": b""})
         *_, status = client.follow_retrain(client.submit_retrain(f"hour-{hour}", weight="n"), timeout_seconds=60)
         states.append(status.state)
-    check_expectation(states == ["published", "published", "rejected", "rejected", "published"], states)
+    assert states == ["published", "published", "rejected", "rejected", "published"]
 
 
 @pytest.mark.parametrize(

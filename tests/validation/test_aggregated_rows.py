@@ -1,37 +1,89 @@
-"""The gate on impressions that are aggregated to click rates."""
+"""Impressions that are aggregated to click rates get the verdicts and the `id_l2` of the same ones as single rows."""
 
 import numpy as np
 import pandas as pd
 import pytest
 from scipy.special import expit
 
-from testing.known_issues import check_expectation, expect_known_issue
-from testing.retrains import retrain_hour
+from detnewton.numerics.split_rows import build_split_rows
+from detnewton.optimizer.statistics.row_sample import sample_rows
+from testing.retrains import publish_retrain, run_retrain
+from tests.datasets.rows import train_model
 from tests.validation.campaign_hours import write_hour
 
 COLUMN_NAMES = ["advertiser", "publisher"]
+ROW_COUNT = 300_000
 
 
-def generate_impressions(hour, row_count=300_000, category_count=100):
+def generate_impressions(hour, row_count=ROW_COUNT, category_count=100):
     generator, frequencies = np.random.default_rng(hour), np.arange(1, category_count + 1) ** -1.1
     categories = generator.choice(category_count, (row_count, 2), p=frequencies / frequencies.sum())
     labels = generator.random(row_count) < expit(0.5 * np.sin(categories).sum(axis=1) - 3)
     return pd.DataFrame(categories, columns=COLUMN_NAMES).assign(label=1.0 * labels, impressions=1)
 
 
+def aggregate_impressions(frame):
+    """The first 300 rows, which `write_hour` gives a file of their own, have many impressions and no click."""
+    frame = frame.groupby(COLUMN_NAMES).label.agg(label="mean", impressions="size").reset_index()
+    return frame.sort_values(["label", "impressions"], ascending=[True, False], ignore_index=True)
+
+
+@pytest.mark.parametrize("is_aggregated", [False, True])
 @pytest.mark.parametrize(
-    "is_aggregated", [False, pytest.param(True, marks=expect_known_issue("a group counts as two weighted rows"))]
+    "settings",
+    [{"categorical": COLUMN_NAMES}, {"ids": COLUMN_NAMES}, {"categorical": COLUMN_NAMES, "holdout_fraction": 0.05}],
+    ids=["categories", "ids", "holdout"],
 )
-def test_a_healthy_hour_is_published(start_cluster, tmp_path, is_aggregated):
+def test_only_a_healthy_hour_passes(start_cluster, tmp_path, is_aggregated, settings):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", "--workers=1", "--weight=impressions", replica_count=1)
-    for hour in range(2):
-        frame = generate_impressions(hour)
-        if is_aggregated:
-            frame = frame.groupby(COLUMN_NAMES).label.agg(label="mean", impressions="size").reset_index()
-        write_hour(cluster, hour, frame)
+    frames = {name: generate_impressions(hour) for hour, name in enumerate(["served", "healthy", "shuffled", "lost"])}
+    frames["shuffled"]["label"] = np.roll(frames["shuffled"].label, 1)
+    frames["lost"]["label"] *= np.arange(ROW_COUNT) % 3 == 0
+    frames["small"] = generate_impressions(4, 2000)
+    for hour, frame in enumerate(frames.values()):
+        write_hour(cluster, hour, aggregate_impressions(frame) if is_aggregated else frame)
 
-    assert retrain_hour(cluster, 0, categorical=COLUMN_NAMES).state == "published"
-    status = retrain_hour(cluster, 1, categorical=COLUMN_NAMES)
-    assert status.gate is not None
-    check_expectation(status.state == "published", status.reason)
+    publish_retrain(cluster.client, "hour-0", **settings)
+    for hour, name in list(enumerate(frames))[1:]:
+        gate = run_retrain(cluster.client, f"hour-{hour}", publish=False, **settings).gate
+        assert bool(gate.violations) == (name != "healthy"), (name, gate.violations)
+
+
+def test_default_id_l2_counts_impressions(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--workers=2", "--weight=impressions", replica_count=1)
+    write_hour(cluster, 0, generate_impressions(0))
+    write_hour(cluster, 1, aggregate_impressions(generate_impressions(1)))
+
+    publish_retrain(cluster.client, "hour-1", ids=COLUMN_NAMES, window=2, half_life=1)
+    effective_count = (1.5 * ROW_COUNT) ** 2 / (1.25 * ROW_COUNT)
+    assert cluster.client.get_model("published").ids.l2 == pytest.approx(30 / effective_count)
+    model = train_model(tmp_path, tmp_path / "data/hour-1", "--weight", "impressions", "--ids", ",".join(COLUMN_NAMES))
+    assert model.ids.l2 == pytest.approx(30 / ROW_COUNT)
+
+
+@pytest.mark.parametrize(
+    ("labels", "weights", "expected"),
+    [
+        ([0.333, 0, 1], [3, 50, 1], True),
+        ([0, 0, 1], [3, 50, 1], False),
+        ([0.5, 0, 1], [4, 2.5, 1], False),
+        ([0.02, 0.5, 1], [10, 10, 1], False),
+    ],
+    ids=["rounded rate", "sample weights", "fractional weight", "soft labels"],
+)
+def test_only_integer_weights_of_possible_rates_count_impressions(labels, weights, expected):
+    rows = build_split_rows(np.eye(3), np.array(labels, float), np.array(weights, float))
+    assert rows.has_impression_counts == expected
+
+
+def test_scored_sample_keeps_the_rows_with_most_impressions():
+    frame = aggregate_impressions(generate_impressions(0))
+    (part,) = build_split_rows(
+        frame[COLUMN_NAMES].to_numpy(float), frame.label.values, 1.0 * frame.impressions.values
+    ).slices
+    rows, multiplicities = sample_rows(part.block, 8)
+    assert len(rows) < len(frame) / 4
+    assert frame.impressions.nlargest(20).index.isin(rows).all()
+    assert frame.impressions.values[rows] @ multiplicities == pytest.approx(ROW_COUNT, rel=0.05)

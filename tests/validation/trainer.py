@@ -132,7 +132,8 @@ class Trainer:
 
 def summarize_rows(rows):
     size = rows.row_count, rows.moments.weight_sum
-    return SplitSummary("", *size, *size, rows.squared_weight_sum, rows.moments.click_weight_sum)
+    sums = rows.squared_weight_sum, rows.moments.click_weight_sum
+    return SplitSummary("", *size, *size, *sums, has_impression_counts=rows.has_impression_counts)
 
 
 def _collect_inputs(state, reference, splits, absent_splits):

@@ -115,6 +115,8 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """Sorted. Empty in a summary of release 0.3.0 or earlier."""
     selected_size: "SplitSize | None" = None
     """Of the rows that `where` selects, held-out ones included. None if that is every row."""
+    has_impression_counts: bool = False
+    """`RowBlock.has_impression_counts` of any block. It applies to the whole snapshot, since a split may lack rates."""
 
     @property
     def selected_row_count(self) -> int:

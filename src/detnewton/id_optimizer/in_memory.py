@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec import UNSET
+
 from detnewton.id_optimizer.state import IdState
 from detnewton.id_optimizer.sums import IdSums, add_id_sums
 from detnewton.id_optimizer.task import build_id_task
@@ -28,7 +30,14 @@ class InMemoryIdWorkers:
         splits = [split for part in self._parts for split in part]
         row_count = sum(split.rows.training_row_count for split in splits)
         squared_weight_sum = sum(split.decay**2 * split.rows.squared_weight_sum for split in splits)
-        inputs = RoundInputs(responses, {}, [], {}, row_count, squared_weight_sum)
+        counted_ages = {split.age for split in splits if split.rows.has_impression_counts}
+        impression_squares = sum(
+            item.decay**2 * (item.rows.moments.weight_sum if item.age in counted_ages else item.rows.squared_weight_sum)
+            for item in splits
+        )
+        inputs = RoundInputs(
+            responses, {}, [], {}, row_count, squared_weight_sum, impression_squares if counted_ages else UNSET
+        )
         return inputs, add_id_sums(part_sums, self._thread_count)
 
 

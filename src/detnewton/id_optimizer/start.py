@@ -19,7 +19,7 @@ from detnewton.optimizer.start import build_frame
 from detnewton.optimizer.state import OptimizerState
 
 DEFAULT_ID_PRECISION = 30.0
-"""The default `id_l2` is this divided by the effective row count. See journal/decisions/id-optimizer.md."""
+"""The default `id_l2` is this divided by the effective impression count. See journal/decisions/id-optimizer.md."""
 MAX_FIELD_COUNT = 512
 """With more, the coarse columns might not fit in a record."""
 _MIN_ID_L2, _MAX_ID_L2 = 1e-20, 1e20
@@ -88,7 +88,7 @@ def establish_layout(
     dense, _ = build_frame(state.dense, None, responses)
     assert dense.frame and dense.moments and sums.sample
     frame, counts = replace(dense.frame, group_shares={"": 1.0}), sums.key_counts
-    id_l2 = state.requested_id_l2 or DEFAULT_ID_PRECISION / responses.effective_row_count
+    id_l2 = state.requested_id_l2 or DEFAULT_ID_PRECISION / responses.effective_impression_count
     selections = select_frequent_ids([field.counts for field in counts], state.max_ids)
     keys = [field.get_keys()[selection] for field, selection in zip(counts, selections, strict=True)]
     squares = [field.mean_squares[selection] for field, selection in zip(counts, selections, strict=True)]

@@ -201,6 +201,7 @@ class ChunkSummary:
     """The rounding of these three, and `byte_count`, depend on the other models that share the tiles."""
     conventions: frozenset[Convention] = field(compare=False)
     """They include those of the chunks of its files that were loaded earlier."""
+    has_impression_counts: bool = False
     unselected_row_count: int = 0
     unselected_weight_sum: float = 0.0
 
@@ -220,6 +221,7 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
         click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
+        has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
     )
 
 
@@ -258,6 +260,7 @@ class ChunkRoles:
             training_weight_sum=math.fsum(part.weight_sum for part in rows.slices),
             squared_weight_sum=rows.squared_weight_sum,
             click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
+            has_impression_counts=rows.has_impression_counts,
             conventions=self.chunk.collect_conventions(),
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],

@@ -65,6 +65,8 @@ class RowBlock:
     held_out_weights: np.ndarray
     sampling_rates: np.ndarray | None = None
     """Set in a sample. It had each row with the probability `min(1, rate)`, by which the weights are divided."""
+    has_impression_counts: bool = False
+    """The file's weights count independent impressions. Otherwise a row is one weighted observation of each class."""
 
     def get_multiplicities(self, rows: np.ndarray) -> np.ndarray:
         """Return the number of the file's rows that each of `rows` stands for."""
@@ -144,6 +146,7 @@ class RowBlock:
             offsets=self.offsets if np.array_equal(offsets, self.offsets) else offsets,
             held_out_rows=held_out_rows,
             held_out_weights=roles.weights[held_out_rows].astype(np.float64),
+            has_impression_counts=_has_impression_counts(roles.labels, roles.weights),
         )
 
     def expand_error_positions(self) -> np.ndarray:
@@ -357,6 +360,13 @@ def pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
     padded: np.ndarray = np.zeros(padded_count, dtype)
     padded[: len(values)] = values
     return padded
+
+
+def _has_impression_counts(labels: np.ndarray, weights: np.ndarray) -> bool:
+    """Return whether there are click rates, and each rounds to at least one click and one non-click of its weight."""
+    if labels.dtype.kind != "f" or not (is_rate := (labels > 0) & (labels < 1) & (weights > 0)).any():
+        return False
+    return bool((weights == np.round(weights)).all() and split_by_class(labels, weights)[:, is_rate].min() > 0.5)
 
 
 def pad_labels(labels: np.ndarray, padded_count: int) -> np.ndarray:

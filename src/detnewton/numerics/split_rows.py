@@ -65,7 +65,7 @@ class RowSlice:
 
     @cached_property
     def max_click_weight(self) -> float:
-        return float((self.block.weights * self.block.labels).max())
+        return 1.0 if self.block.has_impression_counts else float((self.block.weights * self.block.labels).max())
 
     def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         keys = [point.tobytes() for point in points]
@@ -96,6 +96,7 @@ class SplitRows:
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
         self.squared_weight_sum = math.fsum(block.sum_squared_weights() for block in blocks)
+        self.has_impression_counts = any(block.has_impression_counts for block in blocks)
         slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
         self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))

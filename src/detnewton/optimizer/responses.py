@@ -40,6 +40,8 @@ class RoundInputs(msgspec.Struct, frozen=True, eq=False):
     """The training rows that have been loaded. It affects the line search, but not the step."""
     squared_weight_sum: float = 0.0
     """Of those rows, after decay; 0 if unknown. It affects the allowance for rounding errors."""
+    squared_impression_weight_sum: float | msgspec.UnsetType = msgspec.UNSET
+    """The same with a row for each impression, if a snapshot has impression counts. It affects the default `id_l2`."""
 
 
 def get_part_key(response: Response) -> tuple[str, int]:
@@ -116,6 +118,13 @@ class Responses:
         """The number of rows of equal weight over which independent errors would average as well."""
         weight_sum, squared_sum = sum(self.sum_site_weights().values()), self.inputs.squared_weight_sum
         return max(1.0, min(self.inputs.row_count, weight_sum / squared_sum * weight_sum if squared_sum else math.inf))
+
+    @property
+    def effective_impression_count(self) -> float:
+        """The number of impressions of equal weight that would be as informative."""
+        if (squared_sum := self.inputs.squared_impression_weight_sum) is msgspec.UNSET:
+            return self.effective_row_count
+        return sum(self.sum_site_weights().values()) ** 2 / squared_sum
 
     def combine_moments(self) -> ColumnMoments | None:
         return combine_stacked_moments(*self._moments) if len(self._moments[0]) else None

@@ -17,6 +17,7 @@ class Totals(NamedTuple):
     weight_sum: float = 0.0
     click_weight_sum: float = 0.0
     squared_weight_sum: float = 0.0
+    """A counted impression has the weight 1."""
 
     @property
     def click_rate(self) -> float:
@@ -77,9 +78,11 @@ def sum_snapshots(reports: Iterable[SplitReport], responsive_sites: frozenset[st
 
 def _sum_snapshot(reports: list[SplitReport], responsive_sites: frozenset[str]) -> SnapshotTotals:
     parts, shared_row_counts = defaultdict(list), Counter[str]()
+    has_impression_counts = any(report.summary and report.summary.has_impression_counts for report in reports)
     for _, sites, _, item, _ in reports:
         if item and item.training_weight_sum > 0:
-            weight_sums = item.training_weight_sum, item.click_weight_sum, item.squared_weight_sum
+            squared_weight_sum = item.training_weight_sum if has_impression_counts else item.squared_weight_sum
+            weight_sums = item.training_weight_sum, item.click_weight_sum, squared_weight_sum
             parts[min(sites) if sites and len(sites) == 1 else ""].append(Totals(item.training_row_count, *weight_sums))
             if sites and len(sites) > 1:
                 shared_row_counts.update(dict.fromkeys(sites, item.training_row_count))

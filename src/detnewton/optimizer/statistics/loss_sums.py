@@ -112,9 +112,13 @@ def sum_losses(
     distances = training_margins[:candidate_count] - center
     totals = weights * sample.multiplicities
     counts = block.get_multiplicities(sample.rows)  # The model was fitted to all the rows that a summary stands for.
+    class_weights = split_by_class(labels, totals)
+    observation_weights = decay if block.has_impression_counts else split_by_class(labels, weights / counts)
+    # The holdout draws whole rows, so the impressions of a held-out row are one observation.
+    held_out_weights = split_by_class(block.labels[block.held_out_rows], decay * block.held_out_weights)
     return LossSums(
-        {age: _sum_fields(training_margins, labels, weights / counts, sample.multiplicities * counts)},
-        _sum_fields(held_out_margins, block.labels[block.held_out_rows], decay * block.held_out_weights, 1.0),
+        {age: _sum_fields(training_margins, class_weights, observation_weights)},
+        _sum_fields(held_out_margins, held_out_weights, held_out_weights),
         _sum_histograms(distances, labels, totals),
         _sum_divergences(training_margins, totals, candidate_count),
         None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
@@ -174,11 +178,8 @@ def _sum_divergences(margins: np.ndarray, weights: np.ndarray, candidate_count: 
     return np.ravel(np.clip(divergences, 0.0, MAX_ROW_LOSS) @ weights)
 
 
-def _sum_fields(
-    margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, multiplicities: np.ndarray | float
-) -> np.ndarray:
-    class_weights = split_by_class(labels, weights)
-    totals = class_weights * multiplicities
+def _sum_fields(margins: np.ndarray, totals: np.ndarray, observation_weights: np.ndarray | float) -> np.ndarray:
+    """`totals` are by class and row. Each is the sum of independent observations with `observation_weights`."""
     non_click_losses, click_losses = np.log1p(np.exp(np.minimum([margins, -margins], MAX_ROW_LOSS)))
     losses = non_click_losses @ totals[0] + click_losses @ totals[1]
-    return np.hstack([totals.sum(axis=1), (totals * class_weights).sum(axis=1), losses])
+    return np.hstack([totals.sum(axis=1), (totals * observation_weights).sum(axis=1), losses])

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.numerics.metrics import split_by_class
 from detnewton.numerics.row_block import RowBlock
 
 _MIN_CLASS_ROW_COUNT = 64
@@ -25,6 +26,8 @@ def sample_rows(block: RowBlock, stride: int) -> RowSample:
         rows = np.flatnonzero(block.weights)
         return RowSample(rows, np.ones(len(rows)))
     generator = np.random.default_rng((block.first_row, block.row_count))
+    if block.has_impression_counts:
+        return _sample_by_impressions(block, stride, generator)
 
     def sample_indices(count: int, run_length: int) -> np.ndarray:
         starts = np.arange(0, count, run_length)
@@ -42,3 +45,13 @@ def sample_rows(block: RowBlock, stride: int) -> RowSample:
     multiplicities = np.repeat([float(rare_stride), float(stride)], [len(rare_rows), len(common_rows)])
     is_trained = block.weights[rows] > 0
     return RowSample(rows[is_trained], multiplicities[is_trained])
+
+
+def _sample_by_impressions(block: RowBlock, stride: int, generator: np.random.Generator) -> RowSample:
+    """Draw each row in proportion to its share of a class, because a few rows may have most of the impressions."""
+    class_weights = split_by_class(block.labels, block.weights)
+    totals = class_weights.sum(axis=1, keepdims=True)
+    shares = (class_weights / np.where(totals > 0, totals, 1.0)).max(axis=0)
+    probabilities = np.minimum(shares * block.row_count / stride, 1.0)
+    rows = np.flatnonzero(generator.random(len(probabilities)) < probabilities)
+    return RowSample(rows, 1 / probabilities[rows])

@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from detnewton.numerics.metrics import compute_statistics
+from detnewton.numerics.metrics import compute_statistics, split_by_class
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SliceSums, SplitRows
@@ -272,7 +272,13 @@ class SnapshotAccumulator:
             values = np.array([array[sample.rows] for array in (block.weights, block.labels, base)], np.float64)
             values = np.vstack([values, margins[len(candidates) :, : len(sample.rows)]])
             values[0] *= sample.multiplicities
-            self._score_parts.append((age, key, _sum_scores(values, block.offsets[sample.rows], center)))
+            observation_weights = (
+                sample.multiplicities * block.get_multiplicities(sample.rows)
+                if block.has_impression_counts
+                else split_by_class(values[1], values[0])
+            )
+            scores = _sum_scores(values, observation_weights, block.offsets[sample.rows], center)
+            self._score_parts.append((age, key, scores))
 
     def build_sums(self) -> SnapshotSums | None:
         scores = {age: combine_scores(parts) for age, parts in _group_by_age(self._score_parts).items()}
@@ -299,12 +305,11 @@ def _group_by_age(parts: Sequence[tuple[int, object, _Part]]) -> dict[int, list[
     return groups
 
 
-def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) -> ScoreSums:
+def _sum_scores(values: np.ndarray, observation_weights: np.ndarray, offsets: np.ndarray, center: float) -> ScoreSums:
     weights, labels, *margins = values
     weight_sum = float(weights.sum())
-    statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
-    squares = weights**2
-    squared_weight_sums = float(squares @ (1 - labels) ** 2), float(squares @ labels**2)
+    statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, center) for row in margins]
+    squared_weight_sums = tuple((split_by_class(labels, weights) * observation_weights).sum(axis=1).tolist())
     regression = _sum_offset_regression(weights / weight_sum, labels, margins, offsets)
     offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
     offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum

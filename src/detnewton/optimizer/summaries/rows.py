@@ -135,7 +135,8 @@ def sum_classes(rows: SplitRows, rates: np.ndarray | float) -> np.ndarray:
     """Return the `ClassField` values of each label, for a sample with the `rates` of the padded rows."""
     labels = np.concatenate([part.block.labels for part in rows.slices])
     weights = split_by_class(labels, np.concatenate([part.block.weights for part in rows.slices]))
-    return np.array([values.sum(axis=1) for values in (weights, weights**2, weights**2 / rates)])
+    squares = weights if rows.has_impression_counts else weights**2
+    return np.array([values.sum(axis=1) for values in (weights, squares, squares / rates)])
 
 
 def _choose_rates(scores: np.ndarray, labels: np.ndarray, share: float) -> np.ndarray:

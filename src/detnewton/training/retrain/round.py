@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Set
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
@@ -66,8 +67,11 @@ class Round:
         absent_splits = np.flatnonzero(self.is_included & ~self.collector.is_covered).tolist()
         weights = _estimate_weights(scheduler, absent_splits) if absent_splits else {}
         row_count = int(table.training_row_counts[self.is_included].sum())
-        squared_weight_sum = float(table.squared_weights[self.is_included].sum())
-        return RoundInputs(*self.collector.select_parts(), absent_splits, weights, row_count, squared_weight_sum)
+        squares = float(table.squared_weights[self.is_included].sum())
+        impression_squares = table.sum_squared_impression_weights(self.is_included) or UNSET
+        return RoundInputs(
+            *self.collector.select_parts(), absent_splits, weights, row_count, squares, impression_squares
+        )
 
     def _set_included(self, is_included: np.ndarray) -> None:
         self.is_included = is_included

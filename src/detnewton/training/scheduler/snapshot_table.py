@@ -10,6 +10,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 from msgspec import Raw
+from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
 from detnewton.formats.conventions import Convention
@@ -73,7 +74,7 @@ class SnapshotTable:
     @cached_property
     def split_values(self) -> np.ndarray:
         """For each split: its shard, its byte count, whether it is active and a placeholder, and `_describe_rows`."""
-        records, values = self.records, np.empty((len(self.records), 13), order="F")
+        records, values = self.records, np.empty((len(self.records), 14), order="F")
         values[:, 0] = [record.shard_index for record in records]
         values[:, 1] = [record.split.byte_count if record.split else 0 for record in records]
         values[:, 2] = [not record.is_retired for record in records]
@@ -177,9 +178,10 @@ class SnapshotTable:
 
     def sum_summaries(self, selection: np.ndarray) -> SplitSummary:
         """Return the sum over the selected rows of the loaded splits in `selection`, a mask or indices."""
-        values = self.split_values[selection][:, [11, 12, 6, 7, 8, 9]]
-        row_count, weight_sum, training_row_count, *sums = values[~np.isnan(values[:, 3])].sum(axis=0).tolist()
-        return SplitSummary("", int(row_count), weight_sum, int(training_row_count), *sums)
+        values = self.split_values[selection][:, [11, 12, 6, 7, 8, 9, 13]]
+        row_count, weight_sum, training_count, *sums, flags = values[~np.isnan(values[:, 3])].sum(axis=0).tolist()
+        summary = SplitSummary("", int(row_count), weight_sum, int(training_count), *sums)
+        return replace(summary, has_impression_counts=flags > 0)
 
     def list_known_conventions(self) -> set[Convention]:
         """Return a superset of the conventions of its splits."""
@@ -216,17 +218,17 @@ class SnapshotTable:
         self.shard_errors[shard_index] = SplitFailure(message=message, is_input_error=not may_lack_files)
 
     def _describe_rows(self, records: Iterable[SplitRecord]) -> np.ndarray:
-        """Return, for each: the six sums of a `SplitSummary`, an id of its conventions, and its selected size."""
+        """Return each `SplitSummary`'s six sums, an id of its conventions, its selected size and its last field."""
         values: list[float] = []
         for record in records:
             if (item := record.summary) is None:
-                values += (*(size := self._convert_size(record.size)), 0, math.nan, 0, 0, 0, *size)
+                values += (*(size := self._convert_size(record.size)), 0, math.nan, 0, 0, 0, *size, 0)
             else:
                 group_id = self._convention_ids.setdefault(item.conventions, len(self._convention_ids))
                 values += (item.row_count, item.weight_sum, item.training_row_count, item.training_weight_sum)
                 values += (item.squared_weight_sum, item.click_weight_sum, group_id)
-                values += (item.selected_row_count, item.selected_weight_sum)
-        return np.array(values, float).reshape(-1, 9)
+                values += (item.selected_row_count, item.selected_weight_sum, item.has_impression_counts)
+        return np.array(values, float).reshape(-1, 10)
 
     def _convert_size(self, size: SplitSize) -> tuple[float, float]:
         weight_sum = size.row_count if size.weight_sum is None and not self._is_weighted else size.weight_sum

@@ -102,6 +102,12 @@ class SplitTable:
         """Yield each snapshot's table with its range of `values`, which are by split."""
         return zip(self.tables, np.split(values, self.offsets[1:-1]), strict=True)
 
+    def sum_squared_impression_weights(self, mask: np.ndarray) -> float | None:
+        """Return `RoundInputs.squared_impression_weight_sum` of the loaded splits in `mask`."""
+        is_counted = np.isin(self.split_ages, self.split_ages[mask & (self._values[13] > 0)])
+        squares = np.where(is_counted, self.decays[self.shard_indices] * self.training_weights, self.squared_weights)
+        return float(squares[mask].sum()) if is_counted.any() else None
+
     def find_shards(self, mask: np.ndarray) -> np.ndarray:
         """Return, by shard, whether one of its splits is in `mask`."""
         return np.bincount(self.shard_indices[mask], minlength=len(self.shards)) > 0
@@ -157,7 +163,7 @@ class SplitTable:
         for age, group in groupby(sorted(records), self.split_ages.item):
             indices, offset, decay = list(group), self.offsets[age], self._snapshot_decays[age]
             values = self.tables[age].set_records({index - offset: records[index] for index in indices})
-            self._values[4:, indices] = (values * (1, 1, 1, decay, decay**2, 1, 1, 1, 1)).T
+            self._values[4:, indices] = (values * (1, 1, 1, decay, decay**2, 1, 1, 1, 1, 1)).T
             for index in indices:
                 self.records[index] = records[index]
             self.revision += 1
