@@ -1,14 +1,19 @@
 """An old disk, a corrupt `history/state` or a corrupt file in `history/outcomes` is not taken for committed state."""
 
+import asyncio
+import json
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from detnewton.storage.backup.operations import create_backup
+from detnewton.storage.blobs.files import read_checksummed_file, write_checksummed_file
 from detnewton.storage.consensus.store import ValueEquals
 from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.log import index as index_module
 from detnewton.storage.log.documents import find_heads
+from detnewton.storage.replication.repair import Repairer
 from testing.waiting import wait_until_async
 from tests.storage.replicas import FENCE, PUBLISHED, append_id_model, flip_byte, publish_versions, read_documents
 
@@ -22,25 +27,91 @@ async def test_corrupt_outcome_files_are_rebuilt_when_they_are_read(start_replic
         await replica.append_commit(state=PUBLISHED, retrain_id=retrain_id)
     await replica.log.republish_version(2, FENCE)
     await replica.log.confirm_head()
-    for path in (replica.index.get_outcome_path("repeated"), replica.index.get_republication_path(2)):
+    for path in (replica.index.outcomes.get_outcome_path("repeated"), replica.index.outcomes.get_republication_path(2)):
         damage_file(path)
     await replica.log.republish_version(2, FENCE)
 
     assert (await replica.log.read_outcome("repeated")).version == 3
     assert await replica.log.read_republished_version(2) == 4
     assert await replica.log.read_outcome("unknown") is None
-    assert replica.index.read_final_version("repeated") == 3
+    assert replica.index.outcomes.read_final_version("repeated") == 3
 
 
 async def test_corrupt_outcome_file_beside_a_corrupt_entry_is_an_error_and_blocks_no_commit(start_replicas):
     (replica,) = await start_replicas(1)
     await publish_versions(replica, 2)
-    for path in (replica.index.get_outcome_path("0"), replica.index.get_entry_path(1)):
+    for path in (replica.index.outcomes.get_outcome_path("0"), replica.index.get_entry_path(1)):
         flip_byte(path)
     with pytest.raises(HistoryUnavailableError, match="cannot be rebuilt"):
         await replica.log.read_outcome("0")
     await replica.append_commit(state=PUBLISHED, retrain_id="0")
     assert (await replica.log.confirm_head()).version == 3
+
+
+def read_outcome_files(replica):
+    return {path.name: path.read_bytes() for path in (replica.index.path / "outcomes").iterdir()}
+
+
+async def save_repeated_outcomes(leader):
+    for retrain_id in ("repeated", "other", "repeated"):
+        await leader.append_commit(state=PUBLISHED, retrain_id=retrain_id)
+    for _ in range(2):
+        await leader.log.republish_version(2, FENCE)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("corrupt_version", [1, 2, 3])
+async def test_outcome_files_are_repaired_after_a_corrupt_entry(start_replicas, corrupt_version, is_stopped):
+    leader, damaged, _ = await start_replicas(maintenance_interval_seconds=3600 if is_stopped else 0.1)
+    await save_repeated_outcomes(leader)
+    await damaged.log.confirm_head()
+    await damaged.wait_until_complete(5)
+    expected_files = read_outcome_files(damaged)
+    if is_stopped:
+        await damaged.stop()
+    for path in (damaged.index.get_entry_path(corrupt_version), *(damaged.index.path / "outcomes").iterdir()):
+        flip_byte(path)
+    if is_stopped:
+        await damaged.start()
+    else:
+        lookups = map(damaged.log.read_outcome, ("repeated", "other"))
+        await asyncio.gather(*lookups, damaged.log.read_republished_version(2), return_exceptions=True)
+    await wait_until_async(lambda: read_outcome_files(damaged) == expected_files)
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+@pytest.mark.parametrize("lost_count", [0, 1, 2, 3])
+async def test_outcome_files_that_a_stopped_replica_lost_are_read_before_the_scrub(
+    start_replicas, monkeypatch, lost_count, has_checksum
+):
+    """Without `has_checksum`, the state is that of an earlier release."""
+    monkeypatch.setattr(Repairer, "scrub_files", AsyncMock())
+    (replica,) = await start_replicas(1)
+    await save_repeated_outcomes(replica)
+    await replica.stop()
+    expected_files = read_outcome_files(replica)
+    for name in sorted(expected_files)[:lost_count]:
+        (replica.index.path / "outcomes" / name).unlink()
+    if not has_checksum:
+        state = json.loads(read_checksummed_file(replica.index.state_path))
+        state.pop("outcome_names_checksum", None)
+        write_checksummed_file(replica.index.state_path, json.dumps(state).encode(), replica.data_directory)
+    await replica.start()
+    await replica.log.republish_version(2, FENCE)
+
+    assert [(await replica.log.read_outcome(name)).version for name in ("repeated", "other")] == [3, 2]
+    assert await replica.log.read_republished_version(2) == 4
+    assert await replica.log.read_outcome("unknown") is None
+    assert read_outcome_files(replica) == expected_files
+
+
+async def test_lookup_of_an_unknown_retrain_reads_no_entry_after_a_restart(start_replicas, monkeypatch):
+    (replica,) = await start_replicas(1)
+    await save_repeated_outcomes(replica)
+    await replica.stop()
+    replica.index.open_for_writing()
+    monkeypatch.setattr(replica.index, "read_entry", pytest.fail)
+    assert replica.index.outcomes.read_final_version("unknown") == 0
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -191,7 +191,7 @@ async def test_scrub_repairs_files_that_nobody_reads(start_replicas):
         await replica.wait_until_complete(3)
     flip_byte(replicas[1].index.blobs.get_path(commits[0].record_digest))
     replicas[1].index.get_entry_path(2).unlink()
-    replicas[1].index.get_outcome_path("retrain").unlink()
+    replicas[1].index.outcomes.get_outcome_path("retrain").unlink()
     await wait_until_async(lambda: has_files(replicas[1], read_files(replicas[0])))
 
 

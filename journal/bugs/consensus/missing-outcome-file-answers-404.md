@@ -4,9 +4,9 @@
 
 **Cause.** A missing file was taken to mean that no entry has the outcome.
 
-**Fix.** The index keeps the content of each such file that it has read or written, and writes a missing one again. The scrub at each start reads all of them.
-Scanning the entries instead would cost a full scan for every unknown id and every new outcome.
+**Fix.** The index keeps the names of these files, and rebuilds a missing one from the entries.
+Scanning the entries for every absent name would cost a full scan for every unknown id and every new outcome.
 
 **Test.** The case `deleted` of `test_corrupt_outcome_files_are_rebuilt_when_they_are_read` in `tests/storage/test_outdated_and_corrupt_indexes.py`.
 
-**Cost.** One dictionary item for each finished retrain (not measured). A file that is lost while the replica is stopped reads as absent until the first scrub reaches its entry.
+**Cost.** One name in memory for each finished retrain (not measured). A file that is lost while the replica is stopped is [another bug](outcome-file-lost-while-stopped-answers-404.md).

@@ -114,10 +114,11 @@ def _check_replica_copy(index: VersionIndex, expected: EncodedEntry) -> None:
         check_equal(version, f"the digest in {index.state_path}", index.state.digest, digest)
         if index.replica_list_path.exists():
             index.read_replica_list()
-    if (source := entry.source_version) is not None and not 0 < index.read_republished_version(source) <= version:
-        raise AuditError(f"version {version}: {index.get_republication_path(source)} is missing or altered")
-    if entry.outcome is not None and index.read_final_version(entry.retrain_id) < version:
-        raise AuditError(f"version {version}: {index.get_outcome_path(entry.retrain_id)} is missing or altered")
+    outcomes = index.outcomes
+    if (source := entry.source_version) is not None and not 0 < outcomes.read_republished_version(source) <= version:
+        raise AuditError(f"version {version}: {outcomes.get_republication_path(source)} is missing or altered")
+    if entry.outcome is not None and outcomes.read_final_version(entry.retrain_id) < version:
+        raise AuditError(f"version {version}: {outcomes.get_outcome_path(entry.retrain_id)} is missing or altered")
     if version > index.state.expired_version:
         for blob_digest in sorted(entry.get_blob_digests() - index.state.lost_digests):
             if not index.blobs.has_blob(blob_digest) and is_required(index, version):

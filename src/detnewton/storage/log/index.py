@@ -3,14 +3,13 @@
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from detnewton.files import create_directory, sync_path
-from detnewton.formats.codec import compute_digest
 from detnewton.storage.blobs.files import (
     Digest,
     Document,
@@ -22,8 +21,9 @@ from detnewton.storage.blobs.files import (
 from detnewton.storage.blobs.store import BlobDirectory
 from detnewton.storage.errors import CorruptFileError, HistoryConflictError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, find_heads
-from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
+from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, resolve_entry
 from detnewton.storage.log.head import Head, build_legacy_head
+from detnewton.storage.log.outcomes import OutcomeIndex
 from detnewton.storage.log.packs import PackDirectory
 from detnewton.storage.log.replica_list import ReplicaList
 
@@ -31,10 +31,6 @@ logger = logging.getLogger(__name__)
 
 HISTORY_DIRECTORY_NAME = "history"
 _STATE_FORMAT_VERSION = 2
-
-
-class _UnrepairedFileError(HistoryUnavailableError):
-    """A file in `outcomes` is corrupt, and so is an entry from which it would be rebuilt."""
 
 
 class IndexState(Document, frozen=True, kw_only=True):
@@ -68,6 +64,8 @@ class IndexState(Document, frozen=True, kw_only=True):
     """Up to it, versions expired before the replica had their blobs, and the repair has yet to fetch coefficients."""
     eviction_ids: dict[str, int] = msgspec.field(default_factory=dict)
     """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
+    outcome_names_checksum: int | None = None
+    """Of the files that `outcomes` must have, or None if those are unknown."""
 
     def must_hold_coefficients(self, version: int) -> bool:
         return max(self.deferred_version, self.skipped_version) < version <= self.complete_version
@@ -86,16 +84,19 @@ class VersionIndex:
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
         self.versions_path = self.path / "versions"
-        self._outcomes_path = self.path / "outcomes"
         self._temporary_directory = self.path / "incoming"
         self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
-        self._is_writable = False
-        self._outcome_versions: dict[str, int] = {}
-        """By name: the content of each file in `outcomes` that this process has used. The scrub reads them all."""
         self._lock = threading.RLock()
+        self.outcomes = OutcomeIndex(
+            self.path / "outcomes",
+            self._temporary_directory,
+            lambda version: self.read_entry(version).entry,
+            lambda: self.state.version,
+            self._lock,
+        )
 
     def has_store(self) -> bool:
         """Only a replica has a store beside its history. The others are backups, or have never been started."""
@@ -171,63 +172,6 @@ class VersionIndex:
             if digest := self.find_linked_digest(version):
                 yield version, digest
 
-    def get_outcome_path(self, retrain_id: str) -> Path:
-        return self._outcomes_path / compute_digest(retrain_id.encode())
-
-    def read_final_version(self, retrain_id: str) -> int:
-        """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
-        return self._read_version_file(
-            self.get_outcome_path(retrain_id),
-            lambda entry: entry.outcome is not None and entry.retrain_id == retrain_id,
-            max,
-        )
-
-    def read_republished_version(self, source_version: int) -> int:
-        """Return the first version that republishes `source_version`, or 0 if none is recorded."""
-        path = self.get_republication_path(source_version)
-        return self._read_version_file(path, lambda entry: entry.source_version == source_version, min)
-
-    def _read_version_file(
-        self, path: Path, is_match: Callable[[Entry], bool], select_version: Callable[[list[int]], int]
-    ) -> int:
-        """A writable index rebuilds a corrupt file from the entries, or raises `HistoryUnavailableError`."""
-        try:
-            version = int(read_checksummed_file(path))
-            if self._is_writable:
-                self._outcome_versions.setdefault(path.name, version)
-            return version
-        except CorruptFileError as error:
-            if isinstance(error.__cause__, FileNotFoundError):
-                return self._restore_version_file(path) if path.name in self._outcome_versions else 0
-            if not self._is_writable:
-                raise CorruptFileError(f"{path} is missing or altered") from error
-            logger.warning("repairing from the entries: %s", error)
-
-        def find_matches(versions: range) -> list[int]:
-            try:
-                return [version for version in versions if is_match(self.read_entry(version).entry)]
-            except CorruptFileError as error:
-                raise _UnrepairedFileError(f"{path} is corrupt, and cannot be rebuilt: {error}") from error
-
-        last_version = self.state.version
-        matches = find_matches(range(1, last_version + 1))
-        with self._lock:
-            matches += find_matches(range(last_version + 1, self.state.version + 1))
-            self._outcome_versions[path.name] = select_version(matches or [0])
-            return self._restore_version_file(path)
-
-    def _restore_version_file(self, path: Path) -> int:
-        """Return the version that `_outcome_versions` has for `path`, and write it there if the disk allows that."""
-        with self._lock:
-            version = self._outcome_versions[path.name]
-            with suppress(OSError):
-                create_directory(self._outcomes_path)
-                write_checksummed_file(path, str(version).encode(), self._temporary_directory)
-        return version
-
-    def get_republication_path(self, source_version: int) -> Path:
-        return self._outcomes_path / f"republished-{source_version}"
-
     def recover_state(self) -> IndexState:
         """Return the state, extended by the entries that follow it. A lost or corrupt one is rebuilt from them."""
         state = IndexState()
@@ -257,9 +201,10 @@ class VersionIndex:
         """Create the directory or recover it after a crash."""
         state = self.recover_state()
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
-        for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
+        for directory in (self.versions_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
-        self.state, self._is_writable = state, True
+        self.state = state
+        self.outcomes.open_for_writing(state.outcome_names_checksum, has_entries=state.version > 0)
         try:
             sync_path(self.versions_path)
             self._write_state(self.state)
@@ -285,7 +230,7 @@ class VersionIndex:
                 self._check_on_chain(head, new_entries)
                 state = msgspec.structs.replace(state, head=msgspec.structs.replace(head, collection_count=0))
             if new_entries:
-                self.record_outcomes([encoded.entry for encoded in new_entries])
+                self.outcomes.record_entries(encoded.entry for encoded in new_entries)
                 if packed_entries := new_entries[:-1] if is_packed else []:
                     self.packs.write_pack(packed_entries)
                 self._write_entries(new_entries[len(packed_entries) :])
@@ -344,26 +289,8 @@ class VersionIndex:
                     self.write_replica_list(self._replica_list)
 
     def repair_entry(self, encoded: EncodedEntry) -> None:
-        self.record_outcomes([encoded.entry])
+        self.outcomes.record_entries([encoded.entry])
         self._write_entries([encoded])
-
-    def record_outcomes(self, entries: Sequence[Entry]) -> None:
-        """Make `read_final_version` and `read_republished_version` cover `entries`, which are in ascending order."""
-        versions: dict[Path, int] = {}
-        with self._lock:
-            for entry in entries:
-                source = entry.source_version
-                with suppress(_UnrepairedFileError):  # A corrupt file that cannot be rebuilt yet stays so.
-                    if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
-                        versions[self.get_outcome_path(entry.retrain_id)] = entry.version
-                with suppress(_UnrepairedFileError):
-                    if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
-                        versions.setdefault(self.get_republication_path(source), entry.version)
-            if versions:
-                texts = {path.name: str(version).encode() for path, version in versions.items()}
-                contents = {name: (compute_digest(text), text) for name, text in texts.items()}
-                write_checksummed_files(self._outcomes_path, contents, self._temporary_directory)
-                self._outcome_versions.update({path.name: version for path, version in versions.items()})
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -419,6 +346,7 @@ class VersionIndex:
         write_checksummed_files(self.versions_path, contents, self._temporary_directory)
 
     def _write_state(self, state: IndexState) -> None:
+        state = msgspec.structs.replace(state, outcome_names_checksum=self.outcomes.get_names_checksum())
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
         sync_path(self.path)
         self.state = state

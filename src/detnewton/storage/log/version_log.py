@@ -161,12 +161,12 @@ class VersionLog:
         """Return the newest round of `retrain_id` that has an outcome. `is_head_current` saves a store read."""
         if not is_head_current:
             await self._follower.confirm_head()
-        version = await asyncio.to_thread(self._archive.index.read_final_version, retrain_id)
+        version = await asyncio.to_thread(self._archive.index.outcomes.read_final_version, retrain_id)
         return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
 
     async def read_republished_version(self, source_version: int) -> int | None:
         """Return the first version that republishes `source_version`, as of the last confirmed head."""
-        version = await asyncio.to_thread(self._archive.index.read_republished_version, source_version)
+        version = await asyncio.to_thread(self._archive.index.outcomes.read_republished_version, source_version)
         return version if 1 <= version <= self._follower.head.version else None
 
     async def read_previous_publication(self, version: int, model_name: str) -> Entry | None:

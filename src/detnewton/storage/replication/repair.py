@@ -30,12 +30,9 @@ class Repairer:
     async def repair_all_files(self) -> None:
         """Replace the files that a scrub found corrupt, and fetch every missing blob of a retained version."""
         await self._archive.local.run_write(self._index.repair_metadata)
-        for version in sorted(self._corrupt_versions):
-            try:
-                await self._archive.read_resolved_entry(version)  # The corrupt file may be that of a parent.
-                self._corrupt_versions.discard(version)
-            except HistoryUnavailableError as error:
-                logger.error("%s", error)
+        if not await self._repair_entries():
+            await self._find_corrupt_entries()
+            await self._repair_entries()
         for digest in sorted(self._archive.corrupt_digests):
             is_present = await asyncio.to_thread(self._index.blobs.has_blob, digest)
             if not is_present or await self._archive.repair_blob(digest):
@@ -47,6 +44,23 @@ class Repairer:
             await self._fetch_missing_blobs(1)
             raise
         await self._fetch_missing_blobs(1)
+
+    async def _repair_entries(self) -> bool:
+        """Replace the corrupt entries, and then the files derived from them. Return False if it meets a further one."""
+        for version in sorted(self._corrupt_versions):
+            try:
+                await self._archive.read_resolved_entry(version)  # The corrupt file may be that of a parent.
+                self._corrupt_versions.discard(version)
+            except HistoryUnavailableError as error:
+                logger.error("%s", error)
+        try:
+            await self._archive.local.run_write(
+                partial(self._index.outcomes.repair_files, bool(self._corrupt_versions))
+            )
+        except HistoryUnavailableError as error:
+            logger.error("%s", error)
+            return False
+        return True
 
     async def _fetch_missing_documents(self) -> None:
         digests = (await self._archive.read_root(self._index.state.head)).documents.values()
@@ -64,10 +78,8 @@ class Repairer:
 
     async def scrub_files(self) -> None:
         """Verify every checksum, then repair. A corrupt file stays in place until it is replaced, for the audit."""
-        versions = range(1, self._index.state.version + 1)
-        for start in range(0, len(versions), _BATCH_LENGTH):
-            batch = versions[start : start + _BATCH_LENGTH]
-            self._corrupt_versions |= await self._archive.local.run_write(partial(self._scrub_entries, batch))
+        await self._find_corrupt_entries()
+        await self._repair_entries()
         for digest in await asyncio.to_thread(self._index.blobs.list_digests):
             try:
                 await asyncio.to_thread(self._index.blobs.verify_blob, digest)
@@ -77,11 +89,17 @@ class Repairer:
         if self._archive.corrupt_digests or self._corrupt_versions:
             await self.repair_all_files()
 
+    async def _find_corrupt_entries(self) -> None:
+        versions = range(1, self._index.state.version + 1)
+        for start in range(0, len(versions), _BATCH_LENGTH):
+            batch = versions[start : start + _BATCH_LENGTH]
+            self._corrupt_versions |= await self._archive.local.run_write(partial(self._scrub_entries, batch))
+
     def _scrub_entries(self, versions: range) -> set[int]:
         corrupt_versions = set()
         for version in versions:
             try:
-                self._index.record_outcomes([self._index.read_entry(version).entry])
+                self._index.outcomes.record_entries([self._index.read_entry(version).entry])
             except CorruptFileError:
                 corrupt_versions.add(version)
         return corrupt_versions

@@ -1,5 +1,7 @@
 """Describes a saved version: how it came to be, and when its coefficients were computed."""
 
+import itertools
+from contextlib import suppress
 from email.utils import formatdate
 
 from detnewton.api import VersionOrigin, VersionOverview
@@ -21,17 +23,28 @@ async def read_trained_entry(log: VersionLog, entry: Entry) -> Entry:
 
 
 async def _read_training(log: VersionLog, entry: Entry) -> tuple[Entry, float]:
-    """Return `read_trained_entry` and its commit time, or if that is damaged, `entry` and the preceding commit's time.
+    """Return `read_trained_entry` and its commit time. If a source is damaged, return its copy and an estimate.
 
-    A copy holds its whole model, so it stays readable. Its age is then overstated, never understated.
+    A copy holds its whole model, so it stays readable.
     """
-    try:
-        trained = await read_trained_entry(log, entry)
-    except HistoryUnavailableError:
-        if (previous := await log.read_confirmed_version((entry.source_version or 0) - 1)) is None:
-            raise
-        return entry, previous.committed_at
-    return trained, trained.committed_at
+    while entry.source_version is not None:
+        try:
+            source = await log.read_confirmed_version(entry.source_version)
+        except HistoryUnavailableError:
+            return entry, await _estimate_commit_time(log, entry.source_version, entry)
+        if source is None:
+            break
+        entry = source
+    return entry, entry.committed_at
+
+
+async def _estimate_commit_time(log: VersionLog, version: int, copy: Entry) -> float:
+    """Return the time of the nearest readable version before `version`, or if there is none, of the first after it."""
+    for neighbour_version in itertools.chain(range(version - 1, 0, -1), range(version + 1, copy.version)):
+        with suppress(HistoryUnavailableError):
+            if neighbour := await log.read_confirmed_version(neighbour_version):
+                return neighbour.committed_at
+    return copy.committed_at
 
 
 class TrainingDateCache:
