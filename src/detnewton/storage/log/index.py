@@ -83,6 +83,7 @@ class VersionIndex:
         self.state_path = self.path / "state"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
+        self.spare_path = self.path / "spare"
         self.versions_path = self.path / "versions"
         self._temporary_directory = self.path / "incoming"
         self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
