@@ -254,3 +254,17 @@ async def test_start_without_a_confirmation_does_not_prove_disks_of_release_0_5_
         await start_with_replica_list(replica)
         await replica.stop()
     assert (await asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / "backup")).omissions == []
+
+
+@pytest.mark.parametrize(("moved_names", "is_accepted"), [("a", True), ("ab", False)])
+async def test_former_disks_of_moved_replicas_prove_nothing(start_replicas, tmp_path, moved_names, is_accepted):
+    """Only the disks of the replicas that have stayed have the new addresses."""
+    (replica,) = await start_replicas(1)
+    await publish_versions(replica, 1)
+    await replica.stop()
+    for name in "abc":
+        index = VersionIndex(shutil.copytree(replica.data_directory, tmp_path / "disks" / name))
+        urls = {other: replica.url + "/moved" * (name not in moved_names and other in moved_names) for other in "abc"}
+        index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=name))
+    with nullcontext() if is_accepted else pytest.raises(HistoryUnavailableError, match="no replica answers"):
+        assert (await asyncio.to_thread(create_backup, tmp_path / "disks", tmp_path / "backup")).omissions == []

@@ -42,21 +42,31 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
     # A change of the replicas is no commit, so each of the newest disks may have the current list.
     newest_number = max((disk.state.head.sequence_number for disk in lists), default=0)
     newest_lists = {
-        frozenset(item.urls): item for disk, item in lists.items() if disk.state.head.sequence_number == newest_number
+        frozenset(item.urls.items()): item
+        for disk, item in lists.items()
+        if disk.state.head.sequence_number == newest_number
     }
     names = {disk: (lists[disk].own_name if disk in lists else None) or disk.path.parent.name for disk in disks}
-    # A release that writes `own_name` acknowledges no change before the leader's index has it.
-    indexing_names = {item.own_name for disk, item in lists.items() if disk.state.head.sequence_number}
     for replicas in newest_lists.values() or (None,):
+        # A replica that has moved to another address may have left its disk behind.
+        current_names = {
+            disk: name
+            for disk, name in names.items()
+            if not (replicas and disk in lists) or lists[disk].urls.get(name) == replicas.urls.get(name)
+        }
+        # A release that writes `own_name` acknowledges no change before the leader's index has it.
+        indexing_names = {lists[x].own_name for x in current_names if x in lists and x.state.head.sequence_number}
         if replicas is None or not replicas.urls.keys() <= indexing_names:
-            _check_replica_set(sources, names, replicas)
+            _check_replica_set(sources, disks, current_names, replicas)
 
 
 def _check_replica_set(
-    sources: Sequence[VersionIndex], names: Mapping[VersionIndex, str], replicas: ReplicaList | None
+    sources: Sequence[VersionIndex],
+    disks: Sequence[VersionIndex],
+    names: Mapping[VersionIndex, str],
+    replicas: ReplicaList | None,
 ) -> None:
-    """`names` has each disk's replica. A replica counts once, and only if it is among `replicas`."""
-    disks = list(names)
+    """`names` has the replica of each of `disks` that counts. A replica counts once, and only if among `replicas`."""
     if replicas:
         replica_count, cause = len(replicas.urls), "no replica answers"
         names = {disk: name for disk, name in names.items() if name in replicas.urls}
