@@ -9,7 +9,7 @@ import pytest
 
 from detnewton.cache import pipeline as pipeline_module
 from detnewton.cache.pipeline import SplitPipeline
-from detnewton.cache.split_cache import CachedSplit, SplitCache
+from detnewton.cache.split_cache import CachedSplit
 from detnewton.readers.errors import DataUnavailableError
 from testing.waiting import wait_until
 from tests.readers.id_windows import (
@@ -18,7 +18,6 @@ from tests.readers.id_windows import (
     MODELS,
     ROW_COUNT,
     allocate_window,
-    count_clicks,
     scan_window,
     write_hour,
 )
@@ -117,26 +116,6 @@ def test_eviction_examines_the_holders_of_shared_tiles_once(tmp_path, monkeypatc
         assert pipeline._evict_chunks(pipeline._splits, 1, lambda _: True) == 1
 
     assert len(indices) == FILE_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models run at once, and evict each other's rows")
-def test_models_that_fit_only_in_groups_load_their_rows_once(tmp_path, monkeypatch):
-    def run_rounds(scan):
-        slot = scan.allocation.slot
-        for _ in range(4):
-            list(map(count_clicks, pipeline.read_scan(scan)))
-            scan = pipeline.start_scan(range(FILE_COUNT), slot=slot)
-        pipeline.stop_scan(scan)
-        pipeline.close_slot(slot)
-
-    (sources, _), model_count, indices = write_hour(tmp_path, 0, 10), 20, []
-    add_chunk = SplitCache.add_chunk
-    monkeypatch.setattr(SplitCache, "add_chunk", lambda *call: indices.append(call[2]) or add_chunk(*call))
-    pipeline = SplitPipeline(4 * 10**6, 1, lambda: None)
-    with ThreadPoolExecutor(model_count) as executor:
-        list(executor.map(run_rounds, start_many_models(pipeline, sources, model_count)))
-
-    assert len(indices) == model_count * len({*indices}) * FILE_COUNT
 
 
 @pytest.mark.parametrize("seed", range(20))

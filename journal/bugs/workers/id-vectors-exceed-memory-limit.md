@@ -1,17 +1,21 @@
-# The vectors of an id model exceed the memory limit (partly open)
+# The vectors of an id model exceeded the memory limit
 
 **Found by** measurements of id models. A model that wrote none of the code reproduced it with a small worker.
 
-**Symptom.** With 12 million ids, a worker with a limit of 100 MB and 1 MB of rows peaks at 509 MB cold, and 705 MB warm.
+**Symptom.** With 12 million ids, a worker with a limit of 100 MB and 1 MB of rows peaked at 509 MB cold, and 705 MB warm.
 
-**Cause.** Nothing reserved the vectors of a request. A warm request has two vocabularies and two points.
+**Cause.** Nothing reserved the vectors of a request, and a worker fetched them whatever their size. A warm request has two vocabularies and two points.
 
-**Fix.** Twice the bytes of each request's vectors now come out of the limit, with the matrices and up to 3/4 of it. Rows that are already in memory are evicted for both.
-The factor is an estimate. A worker whose limit is below its vectors still exceeds it: the case above peaks at 509 and 697 MB.
+**Fix.** Twice the bytes of each request's vectors come out of the limit, with the matrices and up to 3/4 of it. The factor is an estimate. A request now states that size.
+If the vectors exceed that share and the 230 MB that the libraries leave of the overhead, the worker does not fetch them. It refuses its splits with the
+`--memory-limit` that they need, and a worker with that limit takes them over. The case above now peaks at 437 MB in both hours.
 
-**Failed attempt.** Refusing the request's splits, with the limit that they need, gave that same peak, because a worker learns the sizes only by downloading the vectors. It was removed.
-A refusal needs the sizes in the request.
+**Failed attempt.** Refusing after the download gave the same peak as before.
 
-**Tests.** `test_vectors_take_the_memory_of_rows` in `tests/nodes/worker/test_model_memory.py`. `test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need` is an expected failure.
+**Open.** The vectors of several retrains are checked one at a time. If their sum does not fit, it exceeds the limit until the leader has
+[suspended some](many-models-beyond-memory-hardly-advance.md), and for as long as one of them is delayed. A leader or a relay of release 0.5.0 does not pass the size on.
 
-**Cost.** Rows have about 24 bytes less for each id of a cold retrain, and 48 for a warm one (computed).
+**Tests.** `test_vectors_take_the_memory_of_rows` and `test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need` in `tests/nodes/worker/test_model_memory.py`,
+and `test_worker_fetches_no_vector_of_a_request_that_it_refuses`.
+
+**Cost.** Rows have about 24 bytes less for each id of a cold retrain, and 48 for a warm one (computed). Stored records are unchanged.

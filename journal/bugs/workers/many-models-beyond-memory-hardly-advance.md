@@ -1,14 +1,21 @@
-# 100 concurrent models beyond memory hardly advance (open)
+# 100 concurrent models beyond memory hardly advanced
 
 **Found by** measurements of concurrent models. A model that wrote none of the code found a cause.
 
-**Symptom.** On three workers whose limits hold the shared columns but not every model's labels and weights, 14 of 100 models were published within 130 s.
+**Symptom.** On three workers whose limits hold the shared columns but not every model's labels and weights, 44 of 100 models were published within 130 s.
 
-**Cause.** All models run at once, so each round evicts and loads their rows again. Each eviction was also quadratic in the models, under the lock that the event loop needs.
+**Cause.** All models ran at once, so each round evicted and loaded their rows again.
 
-**Attempt.** An eviction now examines the holders of shared tiles once. In a sampled profile, waiting for memory then had 23% of the load threads' samples, and loading the models' rows again 67%.
-It did not suffice: on three cores of a loaded machine, 1 model was published in 70 s. The remaining fix is to run only as many retrains as the workers' memory holds.
+**Fix.** Each worker reports how many retrains like its running ones fit, from their measured rows, the sharing of their tiles, their matrices and their id vectors.
+The leader runs only the smallest such count, by priority and then by submission. The others leave the workers, and later resume from their last saved round.
+One leader decides, because workers that chose different retrains would wait for each other. A delayed retrain does not count. Until a worker reports a count,
+all retrains start, so work that fits runs as before. Rows alone never lower the count below 8 if the retrains share their reads or keep summaries.
 
-**Tests.** `test_eviction_examines_the_holders_of_shared_tiles_once` in `tests/readers/test_memory_budget.py`. `test_models_that_fit_only_in_groups_load_their_rows_once` is an expected failure.
+**Result.** All 100 models were published after 78 s, on the same three cores of a loaded machine (one run each).
 
-**Cost.** None.
+**Failed attempt.** Each eviction was also quadratic in the models. Fixing only that left 67% of the load threads' time in repeated loads.
+
+**Tests.** `tests/nodes/coordinator/test_admission.py` and `tests/readers/test_concurrency.py`, which replaces an expected failure that ran all models on one pipeline.
+
+**Cost.** A retrain that leaves the workers loses its open round, and may read its rows again (not measured). `WorkerProgress` has a further field, which release 0.5.0 ignores
+and does not send, so its workers and relays set no limit.

@@ -7,9 +7,11 @@ Found by a model that wrote none of the code, testing the fixes of the workers' 
 
 **Fix.** Such a chunk is admitted as soon as no running work holds memory and no retrain is pinned.
 
-**Result.** The same case takes 9 s. **Open:** these chunks still exceed the limit, and each logs a warning, as long as a worker
-[accepts vectors that do not fit](id-vectors-exceed-memory-limit.md).
+The chunks were too large because round 0, which has no vectors, had sized them. An id model's chunks are now sized for the quarter of the limit that its rows
+always have. A batch that exceeds the limit and the overhead beside the [vectors](id-vectors-exceed-memory-limit.md) is refused, with the limit that it needs.
+
+**Result.** The same case takes 15 s on loaded cores, 16 s of CPU time, and no chunk exceeds the limit.
 
 **Test.** `tests/readers/test_oversized_chunks.py`.
 
-**Cost.** Not measured.
+**Cost.** Under a small limit, an id model has up to four times as many chunks. Not measured.

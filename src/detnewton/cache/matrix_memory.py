@@ -1,8 +1,9 @@
 """The part of a worker's memory limit that its models take: Hessians, and the vectors of models with ids."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 
+from detnewton.cache.scans import SlotAllocation
 from detnewton.cache.split_cache import ColumnKey
 from detnewton.errors import MemoryLimitError
 from detnewton.model.encoding import group_feature_names
@@ -32,9 +33,11 @@ def estimate_matrix_bytes(retrains: Sequence[ColumnKey], thread_count: int) -> i
     return max(byte_count + _CONCURRENT_MATRIX_COUNT * sum(others) - _OVERHEAD_BYTES // 2, 0)
 
 
-def estimate_vector_bytes(byte_counts: Iterable[int]) -> int:
-    """Return what concurrent requests with vectors of `byte_counts` take of the limit."""
-    return _VECTOR_FACTOR * sum(byte_counts)
+def estimate_model_bytes(allocations: Collection[SlotAllocation], thread_count: int) -> int:
+    """Return what the matrices and the id vectors of `allocations` take of the limit."""
+    retrains = [item.columns for item in allocations if item.has_local_steps and item.is_open and item.columns]
+    vector_byte_count = _VECTOR_FACTOR * sum(item.vector_byte_count for item in allocations)
+    return estimate_matrix_bytes(retrains, thread_count) + vector_byte_count
 
 
 def compute_required_memory_limit(columns: ColumnKey) -> int:
@@ -56,3 +59,19 @@ def check_matrix_bytes(columns: ColumnKey, memory_limit: int) -> None:
             f"{math.ceil(required_memory_limit / 1e6)}MB",
             required_memory_limit,
         )
+
+
+def find_vector_error(vector_byte_count: int, memory_limit: int, read_byte_count: int = 0) -> MemoryLimitError | None:
+    """Return the refusal of id vectors of `vector_byte_count` that do not fit beside a read of `read_byte_count`."""
+    byte_count = _VECTOR_FACTOR * vector_byte_count
+    row_byte_count = max(read_byte_count, (1 - MAX_MATRIX_SHARE) * memory_limit)
+    if not byte_count or byte_count + row_byte_count <= memory_limit + _OVERHEAD_BYTES:
+        return None
+    required_memory_limit = math.ceil((byte_count + read_byte_count - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
+    subject = f" beside {read_byte_count / 1e6:.0f} MB for a batch of rows" if read_byte_count else ""
+    return MemoryLimitError(
+        f"the vectors of the model's ids need {byte_count / 1e6:.0f} MB{subject}, which is too much for "
+        f"memory_limit={memory_limit / 1e6:.0f}MB: lower max_ids, or raise --memory-limit to "
+        f"{math.ceil(required_memory_limit / 1e6)}MB",
+        required_memory_limit,
+    )

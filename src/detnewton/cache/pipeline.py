@@ -21,13 +21,14 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.cache.compaction import Compactor
+from detnewton.cache.concurrency import estimate_retrain_count
 from detnewton.cache.eviction import evict_chunks, evict_own_chunks
 from detnewton.cache.matrix_memory import (
     MAX_MATRIX_SHARE,
     check_matrix_bytes,
     compute_required_memory_limit,
-    estimate_matrix_bytes,
-    estimate_vector_bytes,
+    estimate_model_bytes,
+    find_vector_error,
 )
 from detnewton.cache.scans import (
     LoadFailure,
@@ -110,6 +111,8 @@ _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit that keeps no rows. It serves read buffers and streamed speculative tasks."""
 _MAX_LOADING_SHARE = 1 / 5
 """Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
+_MAX_BATCH_SHARE = 0.8
+"""Of the rows' memory. Beside a larger batch, chunks do not become smaller."""
 _MAX_RETAINED_SHARE = 3 / 4
 """Of a chunk's maximum size: the stored bytes that are kept between the chunks of a row group."""
 _STALLED_PARSER_SHARE = 0.75
@@ -214,9 +217,7 @@ class SplitPipeline:
 
     def _reserve_matrices(self) -> None:
         """Also reserve the id vectors, and leave the rest of the limit to the cache."""
-        allocations = (item for item in self._allocations.values() if item.has_local_steps and item.is_open)
-        byte_count = estimate_matrix_bytes([item.columns for item in allocations if item.columns], self.thread_count)
-        byte_count += estimate_vector_bytes(item.vector_byte_count for item in self._allocations.values())
+        byte_count = estimate_model_bytes(self._allocations.values(), self.thread_count)
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
@@ -383,6 +384,12 @@ class SplitPipeline:
         """Return `estimate_capacity`, or 0 if no split has been loaded yet."""
         with self._condition:
             return 0 if self._get_allocation(slot).rows_per_byte is None else self.estimate_capacity(slot)
+
+    def estimate_retrain_count(self) -> int:
+        """Return how many retrains like the running ones fit in memory together, or 0 if that is unknown."""
+        with self._condition:
+            allocations = [item for item in self._allocations.values() if item.is_open and item.slot]
+            return estimate_retrain_count(allocations, self.memory_limit, self._reserve_byte_count, self.thread_count)
 
     def estimate_row_count(self, indices: Iterable[int], slot: str = "") -> int:
         """Return the selected rows that a scan of these splits receives. For unloaded ones, it follows from bytes."""
@@ -852,9 +859,12 @@ class SplitPipeline:
         reader.has_large_pages = bool(cached.batch_byte_count) and reader.source.files[0].is_splittable
         with self._condition:
             # Half of the memory leaves room to load one chunk while another is evaluated.
-            batch_share = (cached.batch_byte_count or 0) / self._row_capacity
+            usable_bytes, capacity = self._count_usable_bytes(load.get_owner()), self._row_capacity
+            if _count_slot_bytes(load.members):  # A layout is permanent, and the id vectors arrive only in round 1.
+                capacity = min(capacity, int((1 - _RESERVE_SHARE) * (1 - MAX_MATRIX_SHARE) * self.memory_limit))
+            batch_share = min((cached.batch_byte_count or 0) / capacity, _MAX_BATCH_SHARE)
             share = (1 - max(PARSER_SHARE * bool(load.parser_byte_count), batch_share)) / 2
-            layout.max_byte_count = layout.max_byte_count or int(share * self._count_usable_bytes(load.get_owner()))
+            layout.max_byte_count = layout.max_byte_count or int(share * min(usable_bytes, capacity))
             layout.max_byte_count -= layout.max_byte_count % choose_page_size(layout.max_byte_count)
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
@@ -1014,7 +1024,7 @@ class SplitPipeline:
             if not self._is_deadlocked() or any(item.is_pinned for item in self._allocations.values()):
                 return False
             self._cache.evict_to_fit(byte_count)
-            logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+            self._check_oversized_chunk(load, byte_count)
             return True
 
         load.needs_memory, deadlock_time = True, 0.0
@@ -1031,8 +1041,7 @@ class SplitPipeline:
             if self._cache.evict_to_fit(byte_count):
                 break  # Only the reserve is left.
             if load.parser_byte_count + byte_count > self._cache.memory_limit:
-                # `check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
-                logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+                self._check_oversized_chunk(load, byte_count)
                 break
             if time.monotonic() > deadlock_time + _MEMORY_TIMEOUT_SECONDS:
                 raise DataUnavailableError(
@@ -1041,6 +1050,16 @@ class SplitPipeline:
                     f"{_MEMORY_TIMEOUT_SECONDS:g} s; {sum(other.is_stalled for other in self._loads)} reads are stalled"
                 )
         load.needs_memory, load.progress_time = False, time.monotonic()
+
+    def _check_oversized_chunk(self, load: _Load, byte_count: int) -> None:
+        """`check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
+
+        Raise `MemoryLimitError` if id vectors, which arrive after that check, have taken the allowance too.
+        """
+        vector_byte_count = load.get_owner().allocation.vector_byte_count
+        if error := find_vector_error(vector_byte_count, self.memory_limit, load.parser_byte_count + byte_count):
+            raise error
+        logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""

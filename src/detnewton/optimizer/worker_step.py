@@ -34,6 +34,7 @@ from detnewton.optimizer.statistics.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.statistics.validation import SliceScores, compute_scores, correct_margins, score_slice
 from detnewton.optimizer.summaries.gate_noise import ClassSums
 from detnewton.optimizer.summaries.rows import SummarizedRows
+from detnewton.optimizer.summaries.sample import SampleSlice
 from detnewton.optimizer.summaries.sampling_error import SamplingErrorSum
 from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, RowSource, Term, encode_moments
 
@@ -296,6 +297,8 @@ def _evaluate_slice(task: RoundTask, job: _SliceJob, row_count: int, accumulator
         if task.current_point is not None and corrections is not None:
             current = [correct_margins(block, current[0], task.current_point, corrections)]
         models = [scored[id(point)] for point in (task.base, task.current_point) if point is not None]
+        if task.current_point is not None and isinstance(scored_part, SampleSlice):
+            models[-1] = scored_part.estimate_served_sums(task.current_point, models[-1])
         snapshots.add_margins(item.age, decay, item.index, block, models[0].margins, candidates, current, corrections)
         snapshots.add_segments(item.age, item.index, rows, scored_part, models)
         if current and item.age == 0 and task.snapshot_query:

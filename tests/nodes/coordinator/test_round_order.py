@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from detnewton.control.commands import CancelRetrain, DeleteModel
 from detnewton.control.errors import StaleRoundError
 from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission
 from detnewton.nodes.coordinator.retrains.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.retrains.runner import RetrainRunner
 from testing.waiting import wait_until_async
@@ -91,5 +92,5 @@ async def test_runner_ends_if_its_report_of_changed_files_has_no_effect(deployme
         monkeypatch.setattr(RetrainRunner, "_run_machine", lambda *_: asyncio.Event().wait())
         monkeypatch.setattr(term, "execute_plan", AsyncMock(side_effect=[None, AssertionError("the runner spins")]))
         driver = SimpleNamespace(machine=None, take_registrations=list)
-        await RetrainRunner(term, retrain, driver, lambda _: None).run()
+        await RetrainRunner(term, retrain, driver, lambda _: None, MemoryAdmission()).run()
         term.execute_plan.assert_awaited_once()

@@ -51,10 +51,7 @@ def test_correction_of_a_partial_model_may_lower_its_coverage(tmp_path):
         assert client.get_model().row_count == 4000, status.reason
 
 
-@pytest.mark.parametrize(
-    "memory_limit",
-    ["300MB", pytest.param("8MB", marks=expect_known_issue("beyond memory, the contributions are malformed"))],
-)
+@pytest.mark.parametrize("memory_limit", ["300MB", "8MB"])
 def test_column_of_a_far_larger_scale_is_trained_on(start_cluster, tmp_path, memory_limit):
     for hour, (mean, deviation) in enumerate([(0, 1e-40), (1e9, 1)], 1):
         for index in range(2):
@@ -65,5 +62,5 @@ def test_column_of_a_far_larger_scale_is_trained_on(start_cluster, tmp_path, mem
     settings = {"standardize": True, "l2": 1e-3, "gate": False, "warm_start": False}
     publish_retrain(client, "hour-1", **settings)
     for status in client.follow_retrain(client.submit_retrain("hour-2", **settings), timeout_seconds=60):
-        check_expectation("malformed" not in str(status).lower(), status.reason)
+        assert "malformed" not in str(status).lower(), status.reason
     assert status.state == "published", status.reason

@@ -53,3 +53,18 @@ async def test_request_that_is_replaced_during_its_transfer_does_not_block_the_n
     replica.hub.set_request(build_id_request(2, [1]))
     await worker.wait_for_request(final_request)
     assert await deliver_request(replica, [worker], build_id_request(4, [0, 1])) == 4
+
+
+async def test_worker_fetches_no_vector_of_a_request_that_it_refuses(network):
+    replica = await network.start_replica()
+    relay_url, _ = network.start_relay("relay", [replica.url])
+    options = {"accepts_vectors": lambda byte_count: byte_count <= VECTOR_BYTES}
+    worker = network.start_scripted_worker("a", [], [relay_url], **options)
+    replica.hub.set_assignment(build_assignment())
+    await deliver_request(replica, [worker], replace(build_id_request(1, [0]), vector_byte_count=VECTOR_BYTES))
+
+    replica.hub.set_request(request := replace(build_id_request(2, [0, 1]), vector_byte_count=2 * VECTOR_BYTES))
+    await worker.wait_for_request(request)
+
+    assert worker.request.vectors == dict.fromkeys(request.vectors, b"")
+    assert not worker.uplink._vectors

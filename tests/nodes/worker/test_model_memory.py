@@ -1,17 +1,25 @@
 """What a worker keeps for its models besides their rows: requests, matrices, references and heap memory."""
 
 import gc
+import math
 import tracemalloc
 import weakref
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from detnewton.cache.matrix_memory import find_vector_error
 from detnewton.cache.split_cache import CachedSplit, SplitCache
+from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT, ReferenceCache
 from detnewton.numerics.split_rows import build_split_rows
+from detnewton.training.retrain.messages import RoundRequest
+from detnewton.training.retrain.records import Checkpoint
+from detnewton.training.retrain.round import Round
+from detnewton.training.scheduler.messages import WorkerProgress
 from testing.shards import write_shards
 from testing.waiting import wait_until_async
 
@@ -80,18 +88,55 @@ async def test_vectors_take_the_memory_of_rows(start_worker, tmp_path, reads):
     assert leader.worker._pipeline._cache.used_byte_count <= 25 * 10**6 // 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker accepts vectors of any size")
 async def test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need(start_worker, tmp_path):
-    write_shards(tmp_path / "hour", shard_count=1, row_count=200)
-    leader = start_worker(memory_limit=10**8)
-    add_vectors(leader, 6 * 10**8)
-    await leader.assign_window("hour")
-    leader.allocate_files()
-    leader.send_request()
+    async def start_round(memory_limit):
+        leader = start_worker(memory_limit=memory_limit)
+        handle_request = leader.worker.handle_request
+        leader.worker.handle_request = lambda request, *arguments: handle_request(
+            replace(request, vector_byte_count=6 * 10**8), *arguments
+        )
+        await leader.assign_window("hour")
+        leader.allocate_files()
+        leader.send_request()
+        return leader
+
+    paths, leader = write_shards(tmp_path / "hour", shard_count=1, row_count=200), await start_round(10**8)
 
     await wait_until_async(lambda: leader.collect_failures() or leader.get_answers())
 
-    assert any(failure.required_memory_limit > 10**8 for failure in leader.collect_failures().values())
+    assert not leader.get_answers() and not leader.worker.uplink._accepts_vectors(6 * 10**8)
+    (failure,) = leader.collect_failures().values()
+    assert f"raise --memory-limit to {math.ceil(failure.required_memory_limit / 1e6)}MB" in failure.message
+    await (await start_round(failure.required_memory_limit)).check_answer(paths)
+
+
+@pytest.mark.parametrize(("id_count", "memory_limit"), [(10**5, 10**6), (2 * 10**6, 10**8), (16 * 10**6, 12 * 10**8)])
+def test_vectors_of_an_ordinary_warm_retrain_are_accepted(id_count, memory_limit):
+    """The last limit is the default on a machine with 2 GB."""
+    assert find_vector_error(24 * id_count, memory_limit) is None
+
+
+def test_request_of_an_id_round_states_the_size_of_its_vectors():
+    request = RoundRequest(
+        tag=None, dimension=1, reference_digest=None, task=b"", vectors={"a": bytes(5), "b": bytes(7)}
+    )
+    optimizer = Mock(task=None, **{"estimate_answer_bytes.return_value": 0, "state.feature_names": []})
+    parent = Mock(**{"plan_round.return_value": (optimizer, request)})
+    parent.checkpoint = Checkpoint(retrain_id="", snapshots=[], feature_names=[], optimizer=None)
+    current = Round(parent, "", np.ones(1, bool), 1, 0, False, 0.0, set(), 1, False)
+    assert current.collector.request.vector_byte_count == 12
+    assert b"vector_byte_count" not in encode_value(current.recorded_request)
+
+
+async def test_reports_state_how_many_retrains_fit(start_worker, tmp_path):
+    write_shards(tmp_path / "hour", shard_count=1, row_count=200)
+    leader = start_worker(memory_limit=5 * VECTOR_BYTES)
+    add_vectors(leader, VECTOR_BYTES)
+    for slot in "first", "second":
+        await leader.assign_window("hour", slot=slot)
+        leader.allocate_files()
+        leader.send_request()
+    await wait_until_async(lambda: any(item.max_retrain_count == 1 for item in leader.get_messages(WorkerProgress)))
 
 
 @pytest.mark.parametrize("concurrent_count", [1, 5])

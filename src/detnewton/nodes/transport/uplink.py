@@ -203,8 +203,13 @@ class Uplink:
         on_path_message: Callable[[PathMessage], None] = lambda _message: None,
         on_listing_request: Callable[[ListingRequest], None] = lambda _request: None,
         on_replica_urls: Callable[[ReplicaUrls], None] = lambda _message: None,
+        accepts_vectors: Callable[[int], bool] = lambda _byte_count: True,
     ) -> None:
-        """A relay passes the messages of the callbacks on to its workers."""
+        """A relay passes the messages of the `on_` callbacks on to its workers.
+
+        A request whose `vector_byte_count` fails `accepts_vectors` reaches the listener without its vectors.
+        """
+        self._accepts_vectors = accepts_vectors
         self._on_listing_request = on_listing_request
         self._on_reference = on_reference
         self._on_replacement = on_replacement
@@ -467,17 +472,19 @@ class Uplink:
             link.channel.send(encode_value(ReferenceMissing(digest)), (ReferenceMissing, slot))
             state.request = state.delivered_request = None  # The hub repeats the request after the blob.
             return
+        needs_vectors = request is not None and self._accepts_vectors(request.vector_byte_count or 0)
+        vector_digests = set(request.vectors if request and needs_vectors else ())
         if request:
-            self._vector_digests[slot] = set(request.vectors)
+            self._vector_digests[slot] = vector_digests
             digests = {digest for name in link.slots for digest in self._vector_digests.get(name, ())}
             self._vectors = {digest: self._vectors[digest] for digest in digests & self._vectors.keys()}
             _cancel_uploads(self.links, request.tag.retrain_id, request.tag)
-        if request and (missing_digests := sorted(request.vectors.keys() - self._vectors.keys())):
+        if missing_digests := sorted(vector_digests - self._vectors.keys()):
             if state.fetched_request is not request:
                 state.fetched_request = request
                 link.channel.send(encode_value(VectorsMissing(missing_digests)), (VectorsMissing, slot))
             return
         state.delivered_request = request
-        if request and request.vectors:
+        if request and vector_digests:
             request = replace(request, vectors={digest: self._vectors[digest] for digest in request.vectors})
         self._listener.handle_request(request, self.references[digest] if digest else None, slot)

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.cache.matrix_memory import find_vector_error
 from detnewton.cache.pipeline import ColumnKey, Scan, ScanAbortedError, ScanItem, SplitPipeline, SplitSource
 from detnewton.cache.scans import MemoryPolicy
 from detnewton.datasets.fingerprint_cache import FingerprintCache
@@ -155,8 +156,12 @@ class SplitHost:
         self._splits, self._unlisted, sources = splits, {}, {}
         self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         columns, settings = self._decode_columns(request.columns), self._assignment.data_settings
-        corrections = attach_id_files(columns.corrections, request.vectors)
+        refusal = find_vector_error(request.vector_byte_count or 0, self._pipeline.memory_limit)
+        corrections = () if refusal else attach_id_files(columns.corrections, request.vectors)
         for index, split in splits.items():
+            if refusal:
+                self._unlisted[index] = describe_failure(refusal, SplitSize())
+                continue
             try:
                 sources[index] = self._build_source(split)._replace(corrections=corrections)
             except DetnewtonError as error:
@@ -188,6 +193,9 @@ class SplitHost:
         self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool
     ) -> None:
         evaluate: Callable[[], PartResult | None]
+        if find_vector_error(request.vector_byte_count or 0, self._pipeline.memory_limit):
+            self._on_result(number, None)  # The vectors were not fetched, and `set_splits` has failed every split.
+            return
         if self._profiler is not None:
             evaluate = self._profiler.create_part(number, splits, is_supplement)
         else:

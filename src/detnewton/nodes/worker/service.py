@@ -2,10 +2,14 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
+import msgspec
+
+from detnewton.cache.matrix_memory import find_vector_error
 from detnewton.cache.pipeline import SplitPipeline
 from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache
@@ -18,12 +22,14 @@ from detnewton.nodes.worker.refresh import SummaryRefresh
 from detnewton.nodes.worker.session import Session
 from detnewton.nodes.worker.slot import SharedResources, WorkerSlot
 from detnewton.numerics.split_rows import warm_up_kernels
-from detnewton.training.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest
-from detnewton.training.scheduler.messages import Allocation
+from detnewton.training.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.training.scheduler.messages import Allocation, WorkerProgress
 
 logger = logging.getLogger(__name__)
 
 _PRELOAD_SLOT = ""
+_RETRAIN_COUNT_SECONDS = 0.5
+"""The reports of all slots share one estimate for this long, because it examines every chunk."""
 
 
 class WorkerService:
@@ -31,7 +37,11 @@ class WorkerService:
 
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
         self._listings = ListingResponder(storage, lambda report: self.uplink.send_message(report))
-        self.uplink: Uplink = Uplink(self, on_listing_request=self._listings.set_request)
+        self.uplink: Uplink = Uplink(
+            self,
+            on_listing_request=self._listings.set_request,
+            accepts_vectors=lambda byte_count: find_vector_error(byte_count, memory_limit) is None,
+        )
         self._loop = asyncio.get_running_loop()
         self._preload = preload
         self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: None)
@@ -41,7 +51,7 @@ class WorkerService:
             Processors(thread_count),
             FingerprintCache(lambda: self._call_on_loop(self._report_new_files), self._pipeline.count_read_bytes),
             [],
-            lambda *item: self.uplink.send_message(*item),
+            self._send_slot_message,
             self._call_on_loop,
         )
         self._slots: dict[str, WorkerSlot] = {}
@@ -54,6 +64,7 @@ class WorkerService:
         self._refresh: SummaryRefresh | None = None
         self._idle_start_byte_count = 0
         """`SplitPipeline.read_byte_count` at the last change of an assignment."""
+        self._max_retrain_count, self._retrain_count_time = 0, -math.inf
 
     @property
     def _is_assigned(self) -> bool:
@@ -112,13 +123,20 @@ class WorkerService:
 
     async def drain_session(self, notice_seconds: float) -> None:
         """Hand the splits over. Return when the present assignments have ended, or after `notice_seconds`."""
-        self._leaving_slots = {name for name, slot in self._slots.items() if slot.is_assigned}
+        self._leaving_slots = {name for name, slot in self._slots.items() if slot.is_training}
         if self._leaving_slots:
             logger.info("leaving the retrain", extra={"notice_seconds": notice_seconds})
             self._has_left.clear()
             for name in self._leaving_slots:
                 self._slots[name].apply_event(Session.handle_notice)
             await wait_for_event(self._has_left, notice_seconds)
+
+    def _send_slot_message(self, message: WorkerMessage, is_repeat: bool) -> None:
+        if isinstance(message, WorkerProgress):
+            if (now := self._loop.time()) >= self._retrain_count_time + _RETRAIN_COUNT_SECONDS:
+                self._max_retrain_count, self._retrain_count_time = self._pipeline.estimate_retrain_count(), now
+            message = msgspec.structs.replace(message, max_retrain_count=self._max_retrain_count)
+        self.uplink.send_message(message, is_repeat)
 
     def _get_slot(self, name: str) -> WorkerSlot:
         if name not in self._slots:

@@ -77,6 +77,11 @@ class WorkerSlot:
         self._session: Session | None = None
         """The last one. It continues if its assignment returns after a lost connection."""
 
+    @property
+    def is_training(self) -> bool:
+        """Whether it is assigned to a retrain, and not to the probe for the data that a partial model lacks."""
+        return self.is_assigned and self._session is not None and self._session.assignment.attempt > 0
+
     def set_assignment(self, assignment: Assignment | None) -> bool:
         """Return whether the session continues."""
         self.is_assigned, session = assignment is not None, self._session

@@ -97,6 +97,7 @@ def _sum_slice(
     histograms = np.concatenate([np.bincount(indices, row, SERVED_BINS.count) for row in (*class_weights, predicted)])
     weight_sum = part.weight_sum + float(block.held_out_weights.sum())
     log_loss, predicted_rate = (totals / weight_sum).tolist()
+    predicted_rate = min(max(predicted_rate, 0.0), 1.0)  # A sample's estimate of a saturated model can be outside.
     row_count = count_slice_rows(rows, part)
     return ServedSums(
         row_count, weight_sum, log_loss, predicted_rate, (histograms / weight_sum).astype(np.float32), is_sample

@@ -17,6 +17,9 @@ from detnewton.optimizer.summaries.anchor import Anchor
 
 _MIN_TILE_COUNT = 16
 """Small samples get small tiles, which limits their padding."""
+_MAX_CORRECTED_MOVEMENT = 8.0
+"""Of the margins from the anchor, as a root mean square. The noise of the corrections grows in proportion to it, and
+beyond this exceeds the sampling noise that they remove."""
 
 
 class SampleSlice(RowSlice):
@@ -97,6 +100,18 @@ class SampleSlice(RowSlice):
                 loss, residual, products = loss + step @ change / 2, residual + gradient[-1], products + gradient[:-1]
             results.append(SliceSums(loss, residual, products, sums.margins))
         return results
+
+    def estimate_served_sums(self, point: np.ndarray, sums: SliceSums) -> SliceSums:
+        """Return `sums`, which are at `point`, or the uncorrected ones if `point` is far from the anchor.
+
+        Unlike a candidate, the model in service can be at any distance, as after a change of a column's scale.
+        """
+        count = self.block.row_count
+        weights = (self.block.weights * (np.asarray(self.block.sampling_rates) < 1))[:count]
+        with np.errstate(over="ignore", invalid="ignore"):
+            squares = np.square(np.subtract(sums.margins[:count], self.anchor_margins[:count], dtype=np.float64))
+            is_near = weights @ np.where(weights > 0, squares, 0) <= _MAX_CORRECTED_MOVEMENT**2 * weights.sum()
+        return sums if is_near else super().evaluate_points([point])[0]
 
     def correct_hessian(self, exact: np.ndarray, error: float) -> None:
         """`exact` and its `error` are `sum_uncertain_hessian` of the rows from which this sample was drawn."""

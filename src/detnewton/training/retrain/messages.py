@@ -66,7 +66,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     number: int = 0
     """Distinguishes the assignments of an epoch and a slot."""
     attempt: int = 1
-    """Of the retrain. The workers' files may have been repaired since the previous one."""
+    """Of the retrain. The workers' files may have been repaired since the previous one. 0 for a probe."""
     change_digests: list[dict[str, str]] = []
     """By age: `Catalog.change_digests`. A worker lists a snapshot for which they are empty."""
     has_declared_files: bool = False
@@ -119,6 +119,8 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """What timeouts allow for the long vectors of this request and of its answers. Records omit it."""
     vectors: dict[str, bytes] = {}
     """The long vectors that `id_task` names, by digest."""
+    vector_byte_count: int | msgspec.UnsetType = msgspec.UNSET
+    """Their total, by which a worker refuses them before it fetches any. Records and release 0.5.0 omit it."""
     holds_rows: bool = False
     """A worker whose memory is full evicts nothing, and reports `needs_memory`. Records omit it."""
     is_pilot: bool = False

@@ -52,6 +52,7 @@ class Round:
         request = replace(
             request, columns=encode_value(columns), transfer_seconds=transfer_seconds, holds_rows=holds_rows
         )
+        request = replace(request, vector_byte_count=sum(map(len, request.vectors.values())) or UNSET)
         self.collector = Collector(request, self.optimizer.task, len(is_included), thread_count)
 
     def change_splits(self, is_included: np.ndarray) -> bool:

@@ -204,6 +204,8 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Its work waits for that of other retrains, and none of its reads has stalled."""
     is_leaving: bool = False
     """It has received SIGTERM, and answers only until its notice period ends."""
+    max_retrain_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """How many retrains like the running ones its memory holds at once. 0 if that is unknown."""
 
 
 def apply_fingerprints(split: Split, fingerprints: list[str] | None) -> Split:

@@ -327,7 +327,8 @@ class Leader:
         logger.info("retrain started", extra=fields)
         try:
             with self._use_driver(retrain) as driver:
-                self._runners[retrain.id] = RetrainRunner(term, retrain, driver, self._handle_commit)
+                admission = self._drivers.admission
+                self._runners[retrain.id] = RetrainRunner(term, retrain, driver, self._handle_commit, admission)
                 await self._runners[retrain.id].run()
         except UNAVAILABLE_ERRORS:
             raise

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from detnewton.formats.settings import TimingSettings
+from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.transport.hub import Hub
 from detnewton.training.retrain.members import Members
@@ -38,6 +39,7 @@ class Drivers:
         """Forget what the last term has learned."""
         self._memory_limits, self._placement = MemoryLimits(), Placement()
         self._planners: dict[str, Planner] = {}
+        self.admission = MemoryAdmission()
 
     @contextmanager
     def open_driver(self, model: str, priority: int = 0) -> Iterator[MachineDriver]:
@@ -56,6 +58,7 @@ class Drivers:
             driver.connect_worker(identity)
 
     def disconnect_worker(self, identity: WorkerIdentity) -> None:
+        self.admission.remove_worker(identity.name)
         if identity.shard is None and self._planners:
             self._memory_limits.record_departure(identity.name)
         for numbers, message_type in itertools.product(self._sequence_numbers.values(), (Inventory, FingerprintReport)):
@@ -79,6 +82,8 @@ class Drivers:
                 is_delivered = True
                 if not isinstance(message, Inventory | FingerprintReport) or self._admit_in_order(slot, message):
                     driver.add_event(lambda members, now: members.handle_message(message, now))
+        if is_delivered and isinstance(message, WorkerProgress):
+            self.admission.record_limit(message.worker, message.max_retrain_count)
         return is_delivered
 
     def _admit_in_order(self, slot: str, message: Inventory | FingerprintReport) -> bool:

@@ -31,6 +31,7 @@ from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
+from detnewton.nodes.coordinator.retrains.admission import AdmissionRequest, MemoryAdmission
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
@@ -56,13 +57,22 @@ RENEWAL_YIELD_SECONDS = 1.0
 
 class RetrainRunner:
     def __init__(
-        self, term: LeaderTerm, retrain: Retrain, driver: MachineDriver, on_commit: Callable[[Commit], None]
+        self,
+        term: LeaderTerm,
+        retrain: Retrain,
+        driver: MachineDriver,
+        on_commit: Callable[[Commit], None],
+        admission: MemoryAdmission,
     ) -> None:
         self.retrain = retrain
         self._key = retrain.id, retrain.attempt.number
         self._term = term
         self._driver = driver
         self._on_commit = on_commit
+        self._admission = admission
+        self._admission_request = AdmissionRequest(
+            term.config.get_priority(*retrain.target), retrain.attempt.submitted_at
+        )
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
@@ -83,12 +93,14 @@ class RetrainRunner:
 
     def get_progress(self) -> Progress | None:
         progress, reason = self._driver.progress, self._files.waiting_reason if self._files else ""
+        if not (is_admitted := self._admission_request.is_admitted.is_set()):
+            reason = self._admission.describe_wait()
         if not reason or not (progress is None or self._is_confirming):
             return progress
         if progress is not None:
             return replace(progress, state=RetrainState.DELAYED, reason=reason)
         return Progress(
-            state=RetrainState.DELAYED,
+            state=RetrainState.DELAYED if is_admitted else RetrainState.RUNNING,
             reason=reason,
             round_number=0,
             coverage=0.0,
@@ -100,12 +112,14 @@ class RetrainRunner:
     async def run(self) -> None:
         """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued.
 
+        It also returns, with the attempt still running, if the workers' memory is needed for other retrains.
+
         A write must not be cancelled, so each is made here, and everything that waits can be interrupted.
         """
         term = self._term
         files = self._files = FileWatcher(term, self.retrain)
         decision: CloseRound | Finish | None = None
-        async with run_in_background(self._run_machine(files)):
+        async with self._admission.open_request(self._admission_request), run_in_background(self._run_machine(files)):
             try:
                 while self._is_current():
                     if self._error is not None:
@@ -156,6 +170,7 @@ class RetrainRunner:
             return None
         delay = self._find_delay()
         self._delay_time = math.inf if delay is None else min(self._delay_time, now)
+        self._admission.set_delayed(self._admission_request, delay is not None)
         if delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT:
             self._activity_time = now
             return None
@@ -191,6 +206,7 @@ class RetrainRunner:
         """It writes nothing, so it may be cancelled."""
         term, retrain, request, attempt = self._term, self.retrain, self.retrain.request, self.retrain.attempt
         try:
+            await self._admission_request.is_admitted.wait()
             next_version = await term.log.get_next_version()
             arguments = retrain.id, (attempt.version or next_version) - 1, request.model, not request.publish
             resume, window = await asyncio.gather(
@@ -252,7 +268,7 @@ class RetrainRunner:
 
     def _is_current(self) -> bool:
         if self._publication is None:
-            return self._term.is_running(self.retrain)
+            return self._term.is_running(self.retrain) and not self._admission_request.is_revoked
         (version, published_at), machine = self._publication, self._driver.machine
         published = self._term.state.get_model(self.retrain.request.model).publication
         if (machine and machine.is_finished) or published is None or published.version > version:
