@@ -6,12 +6,14 @@ import pytest
 
 from detnewton.cluster.stalls import StallDetector
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.reports import RetrainState
 
 THROTTLED = {"a": "file a.parquet: 503 SlowDown"}
 
 
 def build_status(reason="", shard_errors=None, coverage=0.5):
     progress = SimpleNamespace(reason=reason, shard_errors=shard_errors or {}, round_number=1, coverage=coverage)
+    progress.state, progress.workers = RetrainState.DELAYED, []
     return SimpleNamespace(id="retrain", reason="", progress=progress)
 
 

@@ -24,7 +24,7 @@ def test_window_refuses_a_field_whose_sibling_is_no_time(tmp_path, template, oth
         names = (template.format(day, number) for day in (1, 2) for number in ids)
         write_rows(tmp_path, *(f"{name}/{file}" for name in names for file in ("a.csv", "_SUCCESS")))
 
-    write_snapshots(7, 12)
+    write_snapshots("03", 7, 12)
     name = template.format(2, 12)
     assert list_names(tmp_path, name, derive_pattern(name)) == [name, template.format(2, 7)]
     write_snapshots(other_id)

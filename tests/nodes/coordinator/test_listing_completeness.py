@@ -178,9 +178,10 @@ def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, 
     create_files(tmp_path / "hour-1", *names, "week-53-of-52.parquet")
     with pytest.raises(DataUnavailableError, match="has 3 of the 4 files"):
         run_listing(config)
-    assert len(describe_shards(replace(config, trust_listing=True))) == 4
+    with pytest.raises(InputError, match="has 3 of the 4 files"):
+        describe_shards(replace(config, trust_listing=True))
     create_files(tmp_path / "hour-1", "_SUCCESS")
-    assert len(describe_shards(config)) == 4
+    assert len(describe_shards(config)) == len(describe_shards(replace(config, trust_listing=True))) == 4
     (tmp_path / "hour-1/_SUCCESS").unlink()
     create_files(tmp_path / "hour-1", last_name)
     assert len(describe_shards(config)) == 5

@@ -5,6 +5,7 @@ import string
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby, islice
+from typing import NamedTuple
 
 from detnewton.datasets.listing import DataLocation
 from detnewton.datasets.snapshots import get_snapshot_uri, list_snapshots
@@ -30,6 +31,34 @@ _LAST_NUMBER = re.compile(r"(?P<head>.*?)(?P<number>[0-9]+)(?P<tail>[^0-9]*)")
 _FIELD_RANGES = {"%H": range(24), "%M": range(60), "%S": range(60)}
 _COMPARED_PERIOD_COUNT = 3
 _MAX_CYCLE_SECONDS = 366 * 86400
+
+
+class NameRange(NamedTuple):
+    """The part of a series that is needed, in which a derived pattern must not skip a name for its UTC offset."""
+
+    reference: str
+    """Any name that matches the pattern."""
+    first: str | None = None
+    last: str | None = None
+
+    def estimate_time(self, prefix: str, path: str) -> int | None:
+        """Return the time of `path` if it is in the range, and only its offset keeps it from matching `prefix`."""
+        depth = path.count("/") + 1
+        reference, first, last = ("/".join(name.split("/")[:depth]) if name else "" for name in self)
+        if (estimate := estimate_time_across_offset(prefix, path, reference)) is None:
+            return None
+        first_time, last_time = (parse_logical_time(prefix, name) for name in (first, last))
+        is_outside = (first_time is not None and estimate < first_time) or (
+            last_time is not None and estimate >= last_time
+        )
+        return None if is_outside else estimate
+
+    def describe_offset(self, path: str, pattern: str) -> InputError:
+        return InputError(
+            f"only one of {path!r} and {self.reference!r} has a UTC offset, so their order needs a time zone; in "
+            f"snapshot_pattern (--snapshot-pattern), which is {pattern!r}, end the time with %{{ZONE}}z, such as "
+            "%{America/Los_Angeles}z"
+        )
 
 
 def list_child_names(location: DataLocation, path: str) -> list[str]:
@@ -71,15 +100,19 @@ def iterate_snapshots(
     on_unlisted: UnlistedHandler | None = None,
     *,
     is_derived: bool = False,
+    needed: NameRange | None = None,
 ) -> Iterator[tuple[str, int]]:
     """Yield the name and logical time of each snapshot, or of each that is older than the snapshot `before`.
 
     A parent directory is listed only when the iteration reaches it, if its path states its order.
     If the pattern `is_derived` from one name, raise `InputError` where the listed names contradict it.
     """
+    listings: dict[str, list[str]] = {}
     if is_derived:
-        _check_recurring_numbers(location, pattern, before)
-    for name in _iterate_matches(location, list_prefix_patterns(pattern), [""], before, on_unlisted, is_derived):
+        _check_recurring_numbers(location, pattern, before, listings)
+        needed = NameRange(before, last=before) if before else needed
+    prefixes = list_prefix_patterns(pattern)
+    for name in _iterate_matches(location, prefixes, [""], before, on_unlisted, is_derived, needed, listings):
         if (logical_time := parse_logical_time(pattern, name)) is not None:
             yield name, logical_time
 
@@ -136,7 +169,7 @@ def _check_keyless_field(prefix: str, path: str, pattern: str) -> None:
         raise _describe_ambiguous_field(cause, pattern, match)
 
 
-def _check_recurring_numbers(location: DataLocation, pattern: str, before: str) -> None:
+def _check_recurring_numbers(location: DataLocation, pattern: str, before: str, listings: dict[str, list[str]]) -> None:
     """Raise `InputError` if the last field has no key, and each period has the same few unpadded numbers, as ids do.
 
     The periods, such as days, are that of `before`, or else the newest, and the preceding ones.
@@ -150,7 +183,8 @@ def _check_recurring_numbers(location: DataLocation, pattern: str, before: str) 
         if _is_padded(parts["number"]):
             return
         limit = f"{parts['head']}{values[-1]}{parts['tail']}"
-    paths = filter(None, map(_LAST_NUMBER.fullmatch, _iterate_matches(location, prefixes, [""], limit, None)))
+    names = _iterate_matches(location, prefixes, [""], limit, None, listings=listings)
+    paths = filter(None, map(_LAST_NUMBER.fullmatch, names))
     periods: list[set[int]] = []
     for _, group in islice(groupby(paths, lambda path: path["head"]), _COMPARED_PERIOD_COUNT):
         numbers = set()
@@ -192,32 +226,36 @@ def _iterate_matches(
     before: str,
     on_unlisted: UnlistedHandler | None,
     is_derived: bool = False,
+    needed: NameRange | None = None,
+    listings: dict[str, list[str]] | None = None,
 ) -> Iterator[str]:
-    """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together."""
+    """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together.
+
+    `listings` caches the paths in each parent that has any.
+    """
     prefix, *deeper_prefixes = prefixes
-    limit = parse_logical_time(prefix, reference := before.rsplit("/", len(deeper_prefixes))[0])
+    limit = parse_logical_time(prefix, before.rsplit("/", len(deeper_prefixes))[0])
+    listings = {} if listings is None else listings
     offset_siblings: dict[int | None, str] = {}
     groups: dict[int | None, list[str]] = defaultdict(list)
     for parent in parents:
-        for path in list_child_paths(location, parent, on_unlisted):
+        listings[parent] = listings.get(parent) or list_child_paths(location, parent, on_unlisted)
+        for path in listings[parent]:
             if is_derived:
                 _check_keyless_field(prefix, path, prefixes[-1])
             if matches_pattern(prefix, path):
                 groups[parse_logical_time(prefix, path)].append(path)
-            elif is_derived and limit and (estimate := estimate_time_across_offset(prefix, path, reference)):
-                offset_siblings |= {estimate: path} if estimate < limit else {}
+            elif needed and (estimate := needed.estimate_time(prefix, path)):
+                offset_siblings[estimate] = path
     for logical_time in sorted(groups.keys() | offset_siblings.keys(), key=lambda key: key or 0, reverse=True):
         if limit is not None and logical_time is not None and logical_time >= limit + bool(deeper_prefixes):
             continue
-        if logical_time in offset_siblings:
-            raise InputError(
-                f"only one of {offset_siblings[logical_time]!r} and {reference!r} has a UTC offset, so their order "
-                f"needs a time zone; in snapshot_pattern (--snapshot-pattern), which is {prefixes[-1]!r}, end the time "
-                "with %{ZONE}z, such as %{America/Los_Angeles}z"
-            )
+        if needed and logical_time in offset_siblings:
+            raise needed.describe_offset(offset_siblings[logical_time], prefixes[-1])
         if deeper_prefixes:
+            paths = groups[logical_time]
             yield from _iterate_matches(
-                location, deeper_prefixes, groups[logical_time], before, on_unlisted, is_derived
+                location, deeper_prefixes, paths, before, on_unlisted, is_derived, needed, listings
             )
         else:
             yield from groups[logical_time]

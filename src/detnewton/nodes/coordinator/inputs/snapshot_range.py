@@ -10,7 +10,7 @@ from detnewton.errors import InputError
 from detnewton.formats.pattern_derivation import derive_pattern
 from detnewton.formats.snapshot_pattern import is_wrapping, parse_logical_time, validate_pattern
 from detnewton.nodes.coordinator.inputs.discovery import derive_snapshot_pattern, select_series_pattern
-from detnewton.nodes.coordinator.inputs.series import iterate_snapshots, list_child_paths, sort_by_numbers
+from detnewton.nodes.coordinator.inputs.series import NameRange, iterate_snapshots, list_child_paths, sort_by_numbers
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.readers.names import validate_name
 
@@ -26,8 +26,12 @@ def list_snapshot_range(
         validate_name("snapshot", name)
     log = open_table_log(location.root)
 
-    def iterate_series(pattern: str, is_derived: bool = False) -> Iterable[tuple[str, int]]:
-        return iterate_partitions(log, pattern) if log else iterate_snapshots(location, pattern, is_derived=is_derived)
+    def iterate_series(
+        pattern: str, is_derived: bool = False, needed: NameRange | None = None
+    ) -> Iterable[tuple[str, int]]:
+        if log:
+            return iterate_partitions(log, pattern, needed)
+        return iterate_snapshots(location, pattern, is_derived=is_derived, needed=needed)
 
     def is_applicable(pattern: str) -> bool:
         if bounds:
@@ -48,7 +52,10 @@ def list_snapshot_range(
     if is_wrapping(pattern):
         raise InputError(f"the names of the pattern {pattern!r} recur, so they have no order; list them (--snapshots)")
     first_time, last_time = (None if name is None else _parse_bound(pattern, name) for name in (first, last))
-    items = takewhile(lambda item: first_time is None or item[1] >= first_time, iterate_series(pattern, is_derived))
+    reference = bounds[0] if bounds else next((name for name, _ in iterate_series(pattern)), "")
+    needed = NameRange(reference, first, last) if pattern == derive_pattern(reference) else None
+    series = iterate_series(pattern, is_derived, needed)
+    items = takewhile(lambda item: first_time is None or item[1] >= first_time, series)
     return SnapshotList([name for name, time in items if last_time is None or time <= last_time][::-1], pattern)
 
 

@@ -26,7 +26,7 @@ from detnewton.formats.snapshot_pattern import (
     parse_logical_time,
 )
 from detnewton.formats.splits import PartitionValue, ShardExpectation, SplitSize
-from detnewton.nodes.coordinator.inputs.series import is_persistent_error
+from detnewton.nodes.coordinator.inputs.series import NameRange, is_persistent_error
 from detnewton.nodes.coordinator.inputs.snapshots import FileListing, IncompleteSnapshotError, Snapshot
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.stores.locations import resolve_uri
@@ -35,8 +35,12 @@ _REFERENCE_PARTITION_COUNT = 24
 """The past partitions whose write times show whether a table's names are ahead of the clock."""
 
 
-def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]:
-    """Yield the name and the logical time of each partition that matches `pattern`, newest first."""
+def iterate_partitions(log: TableLog, pattern: str, needed: NameRange | None = None) -> Iterator[tuple[str, int]]:
+    """Yield the name and the logical time of each partition that matches `pattern`, newest first.
+
+    Raise `InputError` on reaching one in `needed` that only its UTC offset keeps from matching.
+    """
+    offset_siblings: dict[str, int] = {}
     prefixes = list_prefix_patterns(pattern)
     components = [prefix[len(parent) :].lstrip("/") for parent, prefix in zip(["", *prefixes], prefixes, strict=False)]
     keys = [component.partition("=")[0] for component in components]
@@ -57,8 +61,11 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
             # One table can spell a time in several ways, and each must give the same name.
             text = format_snapshot_name(components[index].partition("=")[2], int(instant.timestamp()))
             texts = [text] if text and log.parse_value(keys[index], unquote(text)) == instant else texts
-        candidates = (f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts)
-        return next((name for name in candidates if matches_pattern(prefixes[index], name)), None)
+        candidates = [f"{parent}/{keys[index]}={text}".lstrip("/") for text in texts]
+        name = next((name for name in candidates if matches_pattern(prefixes[index], name)), None)
+        if needed and name is None and (estimate := needed.estimate_time(prefixes[index], candidates[0])):
+            offset_siblings[candidates[0]] = estimate
+        return name
 
     # With these directives, the first key's values sort as its times.
     directives = "".join(re.findall("%(.)", prefixes[0])).replace("F", "Ymd")
@@ -68,7 +75,10 @@ def iterate_partitions(log: TableLog, pattern: str) -> Iterator[tuple[str, int]]
         for batch in batches if is_chronological else [set().union(*batches)]:
             names = filter(None, map(format_name, batch))
             times = {name: seconds for name in names if (seconds := parse_logical_time(pattern, name)) is not None}
-            yield from sorted(times.items(), key=lambda item: item[1], reverse=True)
+            for name, seconds in sorted((offset_siblings | times).items(), key=lambda item: item[1], reverse=True):
+                if needed and name in offset_siblings:
+                    raise needed.describe_offset(name, pattern)
+                yield name, seconds
 
 
 def select_recorded_name(log: TableLog, name: str, recorded_names: Iterable[str]) -> str:

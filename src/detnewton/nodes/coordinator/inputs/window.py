@@ -21,6 +21,7 @@ from detnewton.formats.snapshot_pattern import find_period_start, format_snapsho
 from detnewton.nodes.coordinator.inputs.named_files import resolve_named_files
 from detnewton.nodes.coordinator.inputs.pruning import prune_snapshot
 from detnewton.nodes.coordinator.inputs.series import (
+    NameRange,
     UnlistedHandler,
     is_persistent_error,
     iterate_cycle,
@@ -125,9 +126,10 @@ def list_window(
         names_by_time = defaultdict(list)
         for name in recorded_names if window_size > 1 else ():
             names_by_time[parse_logical_time(pattern, name)].append(name)
+        needed = NameRange(spec.snapshot, last=spec.snapshot) if pattern == derive_pattern(spec.snapshot) else None
         series = (
             (select_recorded_name(log, name, names_by_time[logical_time]), logical_time)
-            for name, logical_time in iterate_partitions(log, pattern)
+            for name, logical_time in iterate_partitions(log, pattern, needed)
             if logical_time < (newest_time or 0)
         )
         cached_names = set()
