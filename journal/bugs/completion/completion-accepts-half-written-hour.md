@@ -8,6 +8,7 @@ job had written `_SUCCESS`. Under `job-commit`, a job with Hadoop's commit algor
 **Cause.** `parent-marker` never looked for staged files. `job-commit` took a staging directory without files of the partition for another partition's.
 
 **Fix.** Both rules wait for staged files of the partition. `job-commit` also waits while a parent has `_temporary` and no staged file at all.
+Both also wait for the file count that names such as `part-0-of-2` state (`test_commit_does_not_complete_a_snapshot_with_fewer_parts_than_their_names_state`).
 Waiting for every staging directory would stop a pipeline whose next job is always running.
 
 **What a listing cannot show.** A streaming writer that pauses after two files leaves the same names, bytes and times as one that has finished after

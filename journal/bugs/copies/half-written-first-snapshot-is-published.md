@@ -7,7 +7,7 @@ It was a known limit of release 0.3.0. A model that wrote none of the code repro
 
 **Fix.** A snapshot without a marker waits while it has a [staging entry](staging-in-shard-without-files-is-missed.md) of a running job,
 and `train` refuses it. Without a manifest, it also waits for the file count that names such as `part-00002-of-00008` state.
-`train` does not check that count, because a few files of such a data set are a common sample.
+`train` refuses such a directory too, so a deliberate sample needs `_SUCCESS`. [Hadoop's checksums](../completion/checksums-of-an-absent-part-are-ignored.md) also show an absent part.
 
 **Why the rest has no fix.** Take one writer that has finished after three files, and another that has written the same three
 and pauses before its fourth. The storage is identical in both cases, for as long as the pause lasts. `require_marker = false`

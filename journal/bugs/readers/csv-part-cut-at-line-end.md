@@ -21,4 +21,7 @@ the bytes of Spark 2's empty partition, which has no header even if the other pa
 reader that refuses the first refuses the second. An empty `_SUCCESS` adds nothing. The one that S3A's committers write is not read: as far
 as we know it lists names but no sizes, which we did not check against Hadoop. Two expected failures in `tests/readers/test_known_issues.py` show both cases.
 
+Since neither Spark nor Hadoop writes the name `part-00001.csv`, such an empty object is refused too. [Every checksum](hadoop-checksums-are-not-compared.md) is now compared,
+and [a cut within the last cell](csv-part-cut-within-its-last-cell.md) is detected.
+
 An emptied remote part is now [refused unless it has a name of Spark](../../decisions/shard-registrations.md#damage-that-equals-healthy-data).

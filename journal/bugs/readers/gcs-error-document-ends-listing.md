@@ -18,5 +18,16 @@ no objects in its XML API, so that case still fails with it, and passes with a c
 
 **Cost.** One more request for each listing (time not measured). Real GCS was not tried.
 
-**Open.** By the code, the listing is still cut if the check also gets an error document, if the second listing is cut at a later page than the first, or with
-an identity federation's credential file, which obstore cannot read. Azure's listing has no such check.
+## Error documents in the check
+
+Tests on the mock showed that the listing was still cut if the check also got an error document, if the second listing was cut at a later page, at its first page, beside a name with `//`,
+or with an identity federation's credential file, which obstore cannot read.
+
+**Fix.** The check starts before the last listed object, so an empty response is a failure. The second listing must have every object that the check found. An absent directory is checked too.
+Where obstore cannot check, the listing is repeated until two end at the same object. A mock whose XML API lists no objects is therefore an outage.
+
+**Tests.** `test_gcs_listing_is_complete_or_fails_wherever_error_documents_cut_it` and `test_gcs_listing_fails_if_its_check_gets_an_error_document_too`.
+
+**Cost.** One more request for an absent directory, and for one whose last entry is a subdirectory. Not measured.
+
+**Open.** Where obstore cannot check, two consecutive listings that are cut at the same page pass: Arrow returns exactly what it returns for the shorter directory. Azure's listing has no check.

@@ -6,8 +6,8 @@ Found by a model that wrote none of the code, testing the fixes of GCS listings.
 
 **Cause.** The new check of a listing's end passes its last name to obstore, which cannot represent an empty path component.
 
-**Fix.** A listing that ends with such a name is not checked.
+**Fix.** A listing whose check meets such a name is [repeated instead](gcs-error-document-ends-listing.md#error-documents-in-the-check).
 
 **Test.** `test_gcs_listing_may_end_with_a_hidden_name_that_has_two_slashes` in `tests/datasets/test_cloud_stores.py`.
 
-**Cost.** An error page directly after such a name still cuts the listing.
+**Cost.** Two more listings.

@@ -14,3 +14,13 @@ or a window's newest snapshot.
 **Test.** `test_log_above_directories_without_keys_is_refused` and `test_remote_directory_without_a_key_inside_a_table_is_refused`.
 
 **Cost.** Three or four listings for each ancestor. The time was not measured. Plain files below a table's directory are refused.
+
+## Logs under unknown names
+
+A list of the current files in `.catalog`, or in `_catalog` beside `data`, was ignored. A hidden directory whose name ends in a word such as `catalog`, `metadata`, `manifest` or `txn_log`
+is now refused if one of its first 32 small files names a data file. The search covers the input, and its parents up to the first that is no partition or `data`.
+
+**Test.** `test_file_that_an_unknown_log_has_removed_is_not_read` in `tests/datasets/test_known_issues.py`. **Cost.** Those files are read once. Not measured.
+
+**What remains.** Under any other name, such as `.state`, a list of some of the files has the bytes of a consumer's checkpoint or an editor's recent files, which must not stop a retrain.
+More distant ancestors are searched only for the known logs.

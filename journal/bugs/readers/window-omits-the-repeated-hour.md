@@ -13,4 +13,5 @@ The error names `%{ZONE}z`, with which the window has both hours. Windows that d
 
 **Cost.** No request is added. A directory such as `2027-11-07T01-0030` among hours is taken for one with an offset; `%0H` declares the pattern.
 
-**Open.** By the code, the range of a backtest and the partitions of a table have no such check.
+**Backtests and tables.** A backtest's range and a table's window omitted that hour too, as `tests/nodes/coordinator/test_repeated_hour.py` showed for every range of five hours.
+They now have the same check, limited to the names between their bounds. A range without bounds lists its newest directory twice.

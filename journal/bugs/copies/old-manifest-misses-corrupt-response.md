@@ -1,0 +1,16 @@
+# A manifest of format 1 or 2 did not reveal a corrupt response (partly open)
+
+Found by a model that was reading the code, and reproduced in a test with an in-memory store, not on separate processes.
+
+**Symptom.** With a sampled fingerprint, a response with 4 KiB of zeros was decoded, and the model had another optimum.
+
+**Cause.** Sampled and shard fingerprints are checked by a read of their own, and have no page hashes with which to compare the decoded bytes.
+
+**Fix.** The decoded pages of such a remote file are requested again, and a difference is a read fault.
+
+**Test.** `test_corrupt_response_that_decodes_is_detected_with_a_sampled_fingerprint` in `tests/readers/test_read_faults.py`.
+
+**Cost.** The selected columns of those files are transferred twice. Not measured. Rebuilding the manifest ends that.
+
+**Open.** Damage that every response repeats, outside the samples, has the fingerprint of the intact file, so nothing can reveal it. By the code, a shard's fingerprint
+is sent only with its first file, so the splits of its other files are read as if there were no manifest.
