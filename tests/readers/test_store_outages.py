@@ -1,18 +1,24 @@
-"""Object stores that refuse requests."""
+"""Object stores that refuse requests or corrupt a response."""
 
+import io
+import json
 import time
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from detnewton.cluster import stalls
+from detnewton.datasets.fingerprint import compute_fingerprint
+from detnewton.datasets.snapshots import find_files
 from detnewton.datasets.table_logs.roots import detect_table_format
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.inputs.series import is_persistent_error
 from detnewton.readers.errors import DataUnavailableError
 from testing import object_store
 from testing.object_store import BUCKET, format_uri
-from testing.tables import append_hours, train_model
+from testing.tables import append_hours, assert_optimum, create_rows, train_model
 
 
 def test_expired_token_does_not_hide_a_delta_log(bucket, tmp_path):
@@ -66,3 +72,34 @@ def test_train_ends_if_every_download_is_denied(bucket, tmp_path, monkeypatch):
     monkeypatch.setattr(stalls.StallDetector, "check_status", check_status)
     with pytest.raises(DetnewtonError, match="unavailable"):
         train_model(bucket.uri)
+
+
+def test_corrupt_response_for_a_later_file_of_a_shard_with_one_fingerprint_is_read_again(bucket, monkeypatch):
+    parts, contents = [create_rows(0, seed, 200_000).drop_columns("hour") for seed in range(4)], {}
+    for index, rows in enumerate(parts):
+        pq.write_table(rows, sink := io.BytesIO(), compression="none", use_dictionary=False)
+        contents[f"shard/{index}.parquet"] = sink.getvalue()
+    bucket.put_objects(contents)
+    entry = {
+        "shard": "shard",
+        "row_count": 800_000,
+        "weight_sum": 8e5,
+        "fingerprint": compute_fingerprint(find_files(bucket.uri)),
+    }
+    bucket.put_objects({"_manifest.json": json.dumps({"format_version": 1, "shards": [entry]}).encode()})
+    content = bytearray(contents["shard/3.parquet"])
+    content[1000:9000], corrupt_ranges = b"\x40" * 8000, []
+
+    def corrupt_first_column(handler):
+        """Only a load starts its request after the magic number."""
+        byte_range = handler.headers.get("Range", "")
+        if corrupt_ranges or not (handler.path.endswith("3.parquet") and byte_range.startswith("bytes=4-")):
+            handler.forward_request()
+            return
+        corrupt_ranges.append(last := int(byte_range.rpartition("-")[2]))
+        handler._send_headers(206, [("Content-Length", last - 3), ("Content-Range", f"bytes 4-{last}/{len(content)}")])
+        handler.wfile.write(content[4 : last + 1])
+
+    monkeypatch.setattr(object_store._Handler, "do_GET", corrupt_first_column)
+    assert_optimum(train_model(bucket.uri), pa.concat_tables(parts))
+    assert corrupt_ranges

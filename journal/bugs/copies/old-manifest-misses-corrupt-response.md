@@ -6,11 +6,11 @@ Found by a model that was reading the code, and reproduced in a test with an in-
 
 **Cause.** Sampled and shard fingerprints are checked by a read of their own, and have no page hashes with which to compare the decoded bytes.
 
-**Fix.** The decoded pages of such a remote file are requested again, and a difference is a read fault.
+**Fix.** The decoded pages of such a remote file are requested again, and a difference is a read fault. That includes the files of a shard other than the first, which alone carries its fingerprint.
 
-**Test.** `test_corrupt_response_that_decodes_is_detected_with_a_sampled_fingerprint` in `tests/readers/test_read_faults.py`.
+**Tests.** `test_corrupt_response_that_decodes_is_detected_with_a_sampled_fingerprint` in `tests/readers/test_read_faults.py`, and on separate processes
+`test_corrupt_response_for_a_later_file_of_a_shard_with_one_fingerprint_is_read_again` in `tests/readers/test_store_outages.py`.
 
 **Cost.** The selected columns of those files are transferred twice. Not measured. Rebuilding the manifest ends that.
 
-**Open.** Damage that every response repeats, outside the samples, has the fingerprint of the intact file, so nothing can reveal it. By the code, a shard's fingerprint
-is sent only with its first file, so the splits of its other files are read as if there were no manifest.
+**Open.** Damage that every response repeats, outside the samples, has the fingerprint of the intact file, so nothing can reveal it.

@@ -242,7 +242,9 @@ class SplitHost:
         split, snapshot, digest = item.split, self._assignment.snapshots[item.age], item.fingerprint_digest
         find_files = self.listing.find_files if digest else self.listing.locate_root_files
         source = SplitSource(split, find_files(snapshot, split), snapshot, item.age, item.is_speculative)
-        is_expected = digest or any(entry.fingerprint for entry in split.files)
+        is_expected = bool(digest) or any(entry.fingerprint for entry in split.files)
+        # Only a shard's first file has its fingerprint, but the responses for the others need a comparison too.
+        is_expected |= snapshot in self._assignment.shard_fingerprint_snapshots and not source.files[0].is_local
         return self._add_verification(source, digest) if is_expected else source
 
     def _build_preload_source(self, item: AllocatedSplit) -> SplitSource:

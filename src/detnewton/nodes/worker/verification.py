@@ -181,7 +181,8 @@ class SplitVerification:
             is_complete = not any(hashes.list_missing_ranges([hashes.pages]) for hashes in self._page_hashes)
             fingerprints = map(PageHashes.compute_fingerprint, self._page_hashes)
             return (is_complete and combine_fingerprints(fingerprints) == self.digest) or None
-        indices = (index for index, fingerprint in enumerate(self._list_fingerprints()) if fingerprint)
+        is_remote = not self._source.files[0].is_local
+        indices = (index for index, fingerprint in enumerate(self._list_fingerprints()) if fingerprint or is_remote)
         results = [self._compare_blocks(index, self._list_blocks(index), report_progress) for index in indices]
         return False if False in results else all(results) or None
 
