@@ -1,28 +1,27 @@
-"""A retrain that names a column which no file has, on real processes."""
+"""Input errors that workers find before any feature name is known, such as an absent column, on real processes."""
+
+import os
 
 import pytest
 
-from testing.deployment import run_deployment
-from testing.known_issues import check_expectation, expect_known_issue
+from testing.deployment import run_deployment, run_node
 from testing.shards import build_columns, write_columns
 from testing.snapshot_files import write_snapshot
 from testing.waiting import wait_until
 
 ROW_COUNTS = {"a": 5000, "b": 5000, "tiny": 100}
 FAILURE_TIMEOUT_SECONDS = 10
-AWAITS_EVERY_WORKER = expect_known_issue("an input error counts only if every connected worker reports one")
 
 
 def check_retrain_fails(client):
     retrain_id = client.submit_retrain("hour", offset="absent")
     wait_until(lambda: client.get_retrain(retrain_id).state in ("failed", "delayed"))
     status = client.wait_for_retrain(retrain_id, timeout_seconds=FAILURE_TIMEOUT_SECONDS)
-    assert status.state in ("failed", "delayed"), status.reason
-    check_expectation(status.state == "failed", status.reason)
+    assert status.state == "failed", status.reason
     assert "column 'absent' is missing" in status.reason
 
 
-@pytest.mark.parametrize("has_files", [True, pytest.param(False, marks=AWAITS_EVERY_WORKER)])
+@pytest.mark.parametrize("has_files", [True, False])
 def test_retrain_fails_although_a_worker_has_no_files(tmp_path, has_files):
     for shard, row_count in ROW_COUNTS.items():
         (tmp_path / shard).mkdir()
@@ -35,7 +34,7 @@ def test_retrain_fails_although_a_worker_has_no_files(tmp_path, has_files):
         check_retrain_fails(client)
 
 
-@pytest.mark.parametrize("is_frozen", [False, pytest.param(True, marks=AWAITS_EVERY_WORKER)])
+@pytest.mark.parametrize("is_frozen", [False, True])
 def test_retrain_fails_although_a_worker_is_frozen(tmp_path, start_cluster, is_frozen):
     for shard, row_count in ROW_COUNTS.items():
         write_columns(tmp_path / f"data/hour/{shard}.parquet", build_columns(row_count))
@@ -47,3 +46,22 @@ def test_retrain_fails_although_a_worker_is_frozen(tmp_path, start_cluster, is_f
         check_retrain_fails(cluster.client)
     finally:
         cluster.resume_node("tiny")
+
+
+def test_small_invalid_shard_does_not_fail_the_retrain_before_the_other_worker_connects(tmp_path):
+    [path] = write_snapshot(tmp_path / "small", {"small.parquet": build_columns(100)})
+    os.truncate(path, path.stat().st_size // 2)
+    write_snapshot(tmp_path / "large", {"large.parquet": build_columns(4000)})
+    options = {name: ["--name", name, "--data-directory", tmp_path / name] for name in ("small", "large")}
+    row_counts = {"small": 100, "large": 4000}
+    manifest = [{"shard": name, "row_count": count, "weight_sum": count} for name, count in row_counts.items()]
+    with run_deployment(
+        tmp_path, ["--shard=small", "--shard=large", "--max-shard-rows=4000"], [options["small"]]
+    ) as client:
+        wait_until(lambda: client.get_status().workers)
+        retrain_id = client.submit_retrain("hour", manifest=manifest)
+        wait_until(lambda: client.get_retrain(retrain_id).state in ("failed", "delayed"))
+        status = client.wait_for_retrain(retrain_id, timeout_seconds=3)
+        assert status.state == "delayed", status.reason
+        with run_node("worker", "--config", tmp_path / "deployment.toml", *options["large"]):
+            assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"

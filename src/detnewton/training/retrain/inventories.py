@@ -12,6 +12,8 @@ from detnewton.formats.catalog import Window
 from detnewton.formats.settings import TimingSettings
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.column_patterns import merge_columns
+from detnewton.training.retrain.coverage import Coverage
+from detnewton.training.scheduler.readers import Readers, list_shard_names
 from detnewton.training.scheduler.split_table import SplitTable
 from detnewton.training.scheduler.workers import Worker
 
@@ -57,21 +59,43 @@ class InventoryWait:
         return True
 
 
+def check_inventory_errors(workers: Collection[Worker], readers: Readers, coverage: Coverage) -> None:
+    """Raise `InputError` if no worker has valid columns, and the data of those with an input error is indispensable.
+
+    If that data has no bound, or other workers may read it, a majority of the connected workers must have one.
+    """
+    table, connected = readers.table, [worker for worker in workers if worker.is_connected]
+    inventories = {worker: worker.inventory for worker in connected if not worker.has_unverified_copies}
+    errors = {worker: item.error for worker, item in inventories.items() if item and item.is_input_error}
+    if not errors or any(_get_verified_names(worker) for worker in connected if worker not in errors):
+        return
+    has_majority = 2 * len(errors) > len(connected)
+    shard_names = {name for worker in errors for name in list_shard_names(worker)}
+    is_lost = np.array([shard.shard in shard_names for shard in table.shards], bool)[table.shard_indices]
+    if has_majority:
+        volumes = {volume for index in range(len(table)) for volume in readers.get_volumes(index)}
+        for volume in (volume for volume in volumes if not errors.keys().isdisjoint(volume.workers)):
+            is_lost[volume.indices] = True
+    if not is_lost.any():  # The errors have prevented the listings, so their extent is unknown.
+        is_fatal = len(errors) == len(connected)
+    else:
+        is_short = coverage.compute_attainable_share(is_lost) < table.settings.minimum_coverage
+        is_fatal = is_short and (has_majority or bool(np.isfinite(coverage.bound_size(is_lost)).all()))
+    if is_fatal:
+        raise InputError(next(iter(errors.values())))
+
+
 def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list[str] | None:
     """Return the names that most bytes have, in their most common order; None until half of the data has a reader.
 
     With the setting `missing`, the other workers' names follow.
     """
-    inventories = {worker: worker.inventory for worker in workers if worker.is_connected}
-    errors = [i.error for w, i in inventories.items() if i and i.is_input_error and not w.has_unverified_copies]
-    if errors and len(errors) == len(inventories):
-        raise InputError(errors[0])
     weights = np.nan_to_num(table.declared_sizes[0]) + table.name_counts
     if 2 * weights[table.find_shards(table.is_placeholder)].sum() > weights.sum():
         return None
     byte_counts: Counter[tuple[str, ...]] = Counter()
     set_byte_counts: Counter[frozenset[str]] = Counter()
-    ordered = sorted(inventories, key=lambda worker: worker.name)
+    ordered = sorted((worker for worker in workers if worker.is_connected), key=lambda worker: worker.name)
     for names, group in groupby(ordered, _get_verified_names):
         if names is not None:
             sizes = (1 + sum(file.byte_count for file in worker.file_inventories[0].files or ()) for worker in group)

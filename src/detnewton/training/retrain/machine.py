@@ -45,6 +45,7 @@ from detnewton.training.retrain.instructions import (
     SaveRegistrations,
 )
 from detnewton.training.retrain.inventories import (
+    check_inventory_errors,
     choose_feature_names,
     find_stored_id_columns,
     find_unselected_names,
@@ -400,7 +401,9 @@ class RetrainMachine:
         self._late_files.set_table(table)
         if self._parent is None or self._late_files.is_due:
             names = encoding.list_selected_names() if encoding else self._start.window.feature_names
-            names = choose_feature_names(workers.values(), table) if names is None else names
+            if names is None:
+                check_inventory_errors(workers.values(), scheduler.readers, supervisor.get_coverage())
+                names = choose_feature_names(workers.values(), table)
             if names is None or not any(worker.is_usable for worker in workers.values()):
                 # This plan only explains the delay. The next inventory replaces it.
                 supervisor.set_included(supervisor.is_included, now)
