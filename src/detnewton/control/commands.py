@@ -60,6 +60,8 @@ class FireSchedule(msgspec.Struct, frozen=True):
     """None for an overdue snapshot, which uses up no due time."""
     confirmed_time: float | None = None
     """An upper bound on the Unix time. None unless the clocks of a majority, with a peer's, agree with the leader's."""
+    is_below_newest: bool = False
+    """See `Discovery`."""
 
 
 class StartFollowUp(msgspec.Struct, frozen=True):

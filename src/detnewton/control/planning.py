@@ -62,7 +62,10 @@ def plan_commands(
         is_expired = now - started_at > config.timing.deadline_seconds
         due = find_due_retrain(state, config, name, listed.discovery, now if is_expired else started_at)
         if due is not None and due.request.compute_id() == listed.retrain_id:
-            planned.append(commands.FireSchedule(due.request, listed.listing, due.due_time, listed.confirmed_time))
+            is_below_newest = listed.discovery is not None and listed.discovery.is_below_newest
+            planned.append(
+                commands.FireSchedule(due.request, listed.listing, due.due_time, listed.confirmed_time, is_below_newest)
+            )
     if observations.returned_ids and not planned:
         partial_ids = (retrain.id for retrain in list_partial_retrains(state, config, now))
         planned += [commands.StartFollowUp(key) for key in partial_ids if key in observations.returned_ids]

@@ -48,6 +48,8 @@ class Discovery(NamedTuple):
     pattern: str
     found_at: float
     """The Unix time at which the leader first found it complete."""
+    is_below_newest: bool = False
+    """It is the newest that has had no retrain, below one for which `is_blocking_snapshot` holds."""
 
 
 class DueRetrain(NamedTuple):
@@ -145,7 +147,8 @@ def _is_known_snapshot(state: ClusterState, model_name: str, snapshot: SnapshotI
 def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discovery) -> bool:
     """Return whether the newest snapshot has failed, or was rejected or withdrawn, so that it may hide new ones."""
     model, snapshot = state.get_model(model_name), parse_snapshot(discovery.pattern, discovery.name)
-    if model.publication is None or snapshot.name not in model.snapshots or state.list_publishing(model_name):
+    is_queued = any(not snapshot.is_newer_than(item.request.snapshot) for item in state.list_publishing(model_name))
+    if model.publication is None or snapshot.name not in model.snapshots or is_queued:
         return False
     return snapshot.is_newer_than(model.publication.snapshot) and _is_known_snapshot(state, model_name, snapshot)
 
@@ -164,9 +167,9 @@ def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
     fired_times = draft.state.get_model(request.model).schedule.fired_due_times
     if command.due_time is not None:
         fired_times = (*fired_times, command.due_time)[-RECORDED_DUE_TIME_COUNT:]
-    draft.update_schedule(
-        request.model, fired_due_times=fired_times, last_snapshot=request.snapshot.name, last_retrain_id=retrain.id
-    )
+    draft.update_schedule(request.model, fired_due_times=fired_times, last_retrain_id=retrain.id)
+    if not command.is_below_newest:  # Otherwise the newest would count as new again.
+        draft.update_schedule(request.model, last_snapshot=request.snapshot.name)
 
 
 def _is_premature(draft: StateDraft, retrain: Retrain, due: TrainingRequest) -> bool:

@@ -82,17 +82,27 @@ async def test_snapshot_below_a_reverted_name_is_reported_until_the_reset(deploy
         assert await run_schedule(term, 2) == (["hour-3"], "")
 
 
-async def test_snapshot_below_a_rejected_name_is_reported_until_that_is_deleted(deployment, tmp_path):
+@pytest.mark.parametrize("outcome", [RetrainState.REJECTED, RetrainState.FAILED])
+async def test_each_new_snapshot_below_an_unpublished_name_is_submitted_once(deployment, outcome):
+    steps = [("hour-2", RetrainState.PUBLISHED), ("hour-100", outcome), ("hour-3", RetrainState.PUBLISHED)]
+    steps += [("hour-4", outcome), ("hour-5", RetrainState.PUBLISHED), ("hour-101", RetrainState.PUBLISHED)]
+    async with run_idle_leader(deployment.config) as term:
+        for index, (name, state) in enumerate(steps):
+            assert await run_schedule(term, 10 * index) == ([], "")  # The due time is not used up.
+            deployment.write_snapshot(name)
+            assert await run_schedule(term, 10 * index + 1) == ([name], "")
+            await publish_active_retrain(term, state)
+
+
+async def test_delayed_retrain_below_a_rejected_name_is_superseded(deployment):
     async with run_idle_leader(deployment.config) as term:
         for now, name, state in ((0, "hour-2", RetrainState.PUBLISHED), (10, "hour-100", RetrainState.REJECTED)):
             deployment.write_snapshot(name)
             assert await run_schedule(term, now) == ([name], "")
             await publish_active_retrain(term, state)
-        deployment.write_snapshot("hour-3")
-        names, problem = await run_schedule(term, 20)
-        assert not names and "'hour-3' is skipped, because 'hour-100'" in problem
-        shutil.rmtree(tmp_path / "data/hour-100")
-        assert await run_schedule(term, 21) == (["hour-3"], "")
+        for now, name in ((20, "hour-3"), (30, "hour-4")):
+            deployment.write_snapshot(name)
+            assert await run_schedule(term, now) == ([name], "")
 
 
 @pytest.mark.parametrize("is_revert", [False, True])

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control import schedule
+from detnewton.control.admission import describe_rollback
 from detnewton.control.commands import PreloadSnapshot
+from detnewton.control.order import parse_snapshot
 from detnewton.control.planning import DueListing, Observations
 from detnewton.control.schedule import Discovery, compute_due_time
 from detnewton.datasets.listing import DataLocation, has_marker
@@ -57,6 +59,8 @@ class ScheduleRunner:
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
         self._discovery: Discovery | None = None
+        self._skip_reason = ""
+        """Why the last search has left out a snapshot that has had no retrain."""
         self._search_time = -math.inf
         self._series_timeout = StorageTimeout("the search for another series in the data root")
         self._ignored_snapshot: str | None = None
@@ -110,7 +114,8 @@ class ScheduleRunner:
             if upcoming and self._is_preload_due(settings, now):
                 await self._preload_snapshot(settings, upcoming.name)
             if next_snapshot is None:
-                await self._check_hidden_snapshots(settings)
+                if self._skip_reason:
+                    raise DetnewtonError(self._skip_reason)
                 await self._check_ignored_series(settings, now)
             self._problems.pop(name, None)
         except UNAVAILABLE_ERRORS:
@@ -155,23 +160,30 @@ class ScheduleRunner:
         self._term.searching_models.add(self._model_name)
         if found := await self._search_timeout.run_call(search_root, settings.interval_seconds):
             self._term.searching_models.discard(self._model_name)
-        if not (found and self._discovery and found[:2] == self._discovery[:2]):
+        self._skip_reason = ""
+        if found and schedule.is_blocking_snapshot(state, self._model_name, found):
+            found = await self._find_lower_snapshot(settings, found) or found
+        if not (found and self._discovery and found._replace(found_at=self._discovery.found_at) == self._discovery):
             self._discovery = found
 
-    async def _check_hidden_snapshots(self, settings: ScheduleSettings) -> None:
-        state, newest = self._term.state, self._discovery
-        if newest is None or not schedule.is_blocking_snapshot(state, self._model_name, newest):
-            return
-        model = state.get_model(self._model_name)
-        assert model.publication and model.publication.snapshot.time
-        above = model.publication.snapshot.time.value
-        search = partial(self._find_newest_snapshot, settings.marker, newest.pattern, above, model.snapshots)
-        if hidden := await self._search_timeout.run_call(search, settings.interval_seconds):
-            raise DetnewtonError(
-                f"snapshot {hidden[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
-                f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
-                "`detnewton model reset-watermark`"
-            )
+    async def _find_lower_snapshot(self, settings: ScheduleSettings, newest: Discovery) -> Discovery | None:
+        """Return the newest snapshot below `newest` that has had no retrain, and may replace the model in service."""
+        model = self._term.state.get_model(self._model_name)
+        if model.publication is None or (served_time := model.publication.snapshot.time) is None:
+            return None
+        search = partial(
+            self._find_newest_snapshot, settings.marker, newest.pattern, served_time.value, model.snapshots
+        )
+        if (lower := await self._search_timeout.run_call(search, settings.interval_seconds)) is None:
+            return None
+        if describe_rollback(model, parse_snapshot(newest.pattern, lower[0])) is None:
+            return newest._replace(name=lower[0], is_below_newest=True)
+        self._skip_reason = (
+            f"snapshot {lower[0]!r} is skipped, because {newest.name!r} is newer, although it is not in service; "
+            f"request a retrain of it, or if {newest.name!r} is misnamed, delete that and run "
+            "`detnewton model reset-watermark`"
+        )
+        return None
 
     async def _check_ignored_series(self, settings: ScheduleSettings, now: float) -> None:
         """The schedule follows no renamed series, because a backfill looks the same. It searches once a due time."""
