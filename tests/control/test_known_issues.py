@@ -1,4 +1,4 @@
-"""Open bugs of the control plane: retrains and schedules that make no progress."""
+"""Open bugs of the control plane: retrains that make no progress."""
 
 from detnewton.control import commands
 from testing.known_issues import check_expectation, expect_known_issue
