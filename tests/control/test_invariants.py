@@ -129,7 +129,7 @@ DEFECTS = {
         "write order",
     ),
     "a delayed revert undoes a repetition with allow_older": (
-        publication.confirm_request, "if retrain.allows_older:", "if False:", "ordered confirmations", "write order",
+        requests.submit_retrain, "if is_new and", "if False and", "ordered confirmations", "write order",
     ),
     "a delayed request is refused after one for an older snapshot": (
         ordering._iterate_replaced_requests, "other.allows_older or", "True or", "ordered snapshots", "write order",

@@ -105,30 +105,30 @@ def test_only_a_promotion_must_keep_the_label(decision):
     assert world.send(PublishVersion(decision, source, source.version, 0)) == (decision is OperatorDecision.REVERT)
 
 
-@pytest.mark.parametrize("has_revision", [True, False])
 @pytest.mark.parametrize("is_revert_first", [True, False])
-def test_revert_and_repetition_succeed_in_either_order(world, has_revision, is_revert_first):
+def test_revert_and_plain_repetition_succeed_in_either_order(world, is_revert_first):
     expected = finish_retrains(world)
     assert world.submit("hour-2") and world.finish() and world.republish(0, is_delayed=not is_revert_first)
-    assert (retrain_id := world.submit("hour-2", has_revision=has_revision))
+    assert (retrain_id := world.submit("hour-2", has_revision=False))
     assert is_revert_first or world.deliver(2), world.refusal
     assert finish_retrains(world) == expected and world.get_attempt(retrain_id).state == "published"
 
 
-def test_delayed_revert_is_refused_after_a_repetition_with_allow_older(world):
+@pytest.mark.parametrize("options", [{}, {"allows_older": True, "has_revision": False}])
+def test_delayed_revert_is_refused_after_a_repetition_with_a_revision_or_allow_older(world, options):
     assert world.submit("hour-2") and world.finish() and world.republish(0, is_delayed=True)
-    assert world.submit("hour-2", allows_older=True)
+    assert world.submit("hour-2", **options)
     assert not world.deliver(2) and "delayed copy" in world.refusal
 
 
 def test_delayed_revert_to_other_settings_is_refused_after_a_repetition(world):
     assert world.submit("hour-1", l2=1.0) and world.finish() and world.republish(0, is_delayed=True)
-    assert world.submit("hour-1", l2=1.0)
+    assert world.submit("hour-1", l2=1.0, has_revision=False)
     assert not world.deliver(2) and "delayed copy" in world.refusal
 
 
-@pytest.mark.parametrize("allows_older", [False, True])
-def test_repetition_that_waits_for_the_workers_refuses_a_delayed_revert_only_with_allow_older(allows_older):
+@pytest.mark.parametrize("has_revision", [False, True])
+def test_repetition_that_waits_for_the_workers_refuses_a_delayed_revert_only_with_a_revision(has_revision):
     world = World()
 
     def record_content(retrain_id):
@@ -138,6 +138,6 @@ def test_repetition_that_waits_for_the_workers_refuses_a_delayed_revert_only_wit
         record_content(world.submit(name))
         assert world.finish()
     assert world.republish(0, is_delayed=True)
-    record_content(retrain_id := world.submit("hour-2", allows_older=allows_older))
+    record_content(retrain_id := world.submit("hour-2", has_revision=has_revision))
     assert world.get_attempt(retrain_id).state == "published"
-    assert world.deliver(2) != allows_older
+    assert world.deliver(2) != has_revision

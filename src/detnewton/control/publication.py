@@ -58,13 +58,10 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
 def confirm_request(draft: StateDraft, retrain: Retrain) -> None:
     """Let the last request for `retrain`, whose model is in service, end the earlier requests that would replace it.
 
-    Those stay whose publication it could replace only with a permission that it lacks. Likewise, it refuses a delayed
-    decision only with `allows_older`, because it would not have undone that decision otherwise.
+    Those stay whose publication it could replace only with a permission that it lacks.
     """
     request, model = retrain.request, draft.state.get_model(retrain.request.model)
     assert model.publication is not None
-    if retrain.allows_older:
-        draft.update_model(request.model, service_revision=max(model.service_revision, retrain.request_revision))
     is_withdrawn = admission.describe_rollback(model, request.snapshot) is not None
     revisions = [retrain.request_revision]
     for other in draft.state.list_publishing(request.model):

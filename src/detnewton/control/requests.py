@@ -38,6 +38,19 @@ _RECORDED_MANIFEST_COUNT = 100
 
 
 def submit_retrain(draft: StateDraft, command: SubmitRetrain) -> None:
+    """A request for the model in service refuses the decisions that were sent before it, unless it is a plain retry.
+
+    That has neither a revision nor `allows_older`. It may predate the decision, and would not undo it either.
+    """
+    previous_revision, name = draft.state.revision, command.request.model
+    _apply_request(draft, command)
+    retrain, publication = draft.state.retrains[command.request.compute_id()], draft.state.get_model(name).publication
+    is_new = retrain.request_revision > previous_revision and (command.revision is not None or command.allows_older)
+    if is_new and retrain.request.publish and publication and publication.retrain_id == retrain.id:
+        draft.update_model(name, service_revision=retrain.request_revision)
+
+
+def _apply_request(draft: StateDraft, command: SubmitRetrain) -> None:
     _mark_unusable_attempt(draft, command)
     state, request = draft.state, command.request
     previous = state.retrains.get(request.compute_id())

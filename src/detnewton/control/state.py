@@ -309,7 +309,7 @@ class ModelRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     watermarks: dict[str, int] = {}
     """`newest_times` at the last decision. Only a snapshot above it publishes without `allows_older`."""
     service_revision: int = 0
-    """At which the model in service was last replaced, or confirmed by a write that may go back to it."""
+    """At which the model in service was last replaced or confirmed."""
     decision_revision: int = 0
     """Of the last *decision*: a revert, an override, a promotion, or a publication that needed a permission."""
     expired_cancellation_revision: int = 0
