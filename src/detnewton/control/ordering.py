@@ -206,6 +206,8 @@ def _iterate_replaced_requests(before: ClusterState, new: Retrain, has_revision:
     if old and not old.is_finished and not _has_more_permissions(new, old):
         return  # It would replace the model in service without this write too.
     model, description = before.get_model(name), _describe_publication(before, name)
+    if admission.describe_rollback(model, snapshot) and not new.allows_older:
+        return  # It can only confirm the model in service.
     if has_revision:
         yield Change(model.decision_revision, description)
     if admission.describe_rollback(model, snapshot):

@@ -19,6 +19,7 @@ from detnewton.control.outcomes import (
 )
 from detnewton.control.publication import confirm_request
 from detnewton.control.registrations import record_trained_files
+from detnewton.control.site_rows import describe_site_loss
 from detnewton.control.state import (
     Attempt,
     ClusterState,
@@ -68,8 +69,23 @@ def _apply_request(draft: StateDraft, command: SubmitRetrain) -> None:
     if previous and not previous.is_finished:
         _merge_request(draft, retrain, previous, command)
     else:
-        admission.check_admission(state, retrain)
+        if not _is_content_check(state, retrain, command.listing):
+            admission.check_admission(state, retrain)
         enqueue_retrain(draft, retrain, command.listing)
+
+
+def _is_content_check(state: ClusterState, retrain: Retrain, files: Listing) -> bool:
+    """Return whether `retrain` repeats the model in service, unless the workers list other content.
+
+    The watermark then applies only once they do, in `record_content`, provided that it would end no queued retrain.
+    """
+    result, request = retrain.result, retrain.request
+    if not (result and result.content_digest and request.publish and isinstance(files, FileSet)):
+        return False
+    is_contended = any(other.is_runnable or other.allows_older for other in state.list_publishing(request.model))
+    if is_contended or describe_site_loss(state, request):
+        return False
+    return result.state is RetrainState.PUBLISHED and is_settled(state, retrain, result, files)
 
 
 def _mark_unusable_attempt(draft: StateDraft, command: SubmitRetrain) -> None:
@@ -228,13 +244,16 @@ def record_content(draft: StateDraft, command: RecordContent) -> None:
     retrain = draft.update_attempt(command.retrain_id, content_digest=command.content_digest)
     result, files = retrain.result, retrain.attempt.files
     is_confirmed = command.confirmed_revision >= retrain.request_revision
-    if not (is_confirmed and result and files and result.content_digest == command.content_digest):
+    if not (is_confirmed and result and files):
         return
-    if is_settled(draft.state, retrain, result, files):
+    if result.content_digest == command.content_digest and is_settled(draft.state, retrain, result, files):
         report_outcome(draft, restore_result(draft, retrain))
         record_trained_files(draft, retrain)
         if retrain.request.publish and result.state is RetrainState.PUBLISHED:
             record_attempt_sampling(draft, retrain.request, result)
+    elif retrain.request.publish and (refusal := admission.describe_refusal(draft.state, retrain)):
+        outcome = Outcome(state=RetrainState.FAILED, reason=f"the workers' listings have changed: {refusal}")
+        report_outcome(draft, finish_attempt(draft, retrain.id, outcome))
 
 
 def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
