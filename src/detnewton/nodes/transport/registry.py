@@ -31,6 +31,8 @@ class ConnectedWorker(msgspec.Struct, frozen=True):
     identity: WorkerIdentity
     relay: str | None
     """The relay's name, or None for a direct connection."""
+    has_old_release: bool = False
+    """The worker or that relay runs release 0.5.0, which omits `WorkerJoined.age_seconds`."""
 
 
 @dataclass(eq=False)
@@ -219,7 +221,7 @@ class Registry:
                 return False
             self.evict_process(WorkerReplaced(name, holder.join.process_id))
         is_first = name not in self._processes
-        worker = ConnectedWorker(identity, connection.client if connection.is_relay else None)
+        worker = ConnectedWorker(identity, connection.client if connection.is_relay else None, join.age_seconds is None)
         connection.authorized_workers.add(name)
         process = self._processes.setdefault(name, joining)
         start_times = (item.start_time for item in (process, joining) if item.start_time is not None)

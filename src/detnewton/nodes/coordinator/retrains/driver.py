@@ -158,6 +158,8 @@ class MachineDriver:
                 adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
         start = dataclasses.replace(start, priority=self._priority)
+        if any(worker.has_old_release for worker in self._hub.get_workers()):  # Its inventory may follow the plan.
+            start = dataclasses.replace(start, window=replace(start.window, supports_id_types=False))
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
         self._suspended_sites = start.spec.suspended_sites
