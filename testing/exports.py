@@ -19,7 +19,10 @@ def load_onnx(model, directory):
             "features": frame[json.loads(metadata["input_columns"])].to_numpy(float),
             "categories": categories.astype(object).astype("string").to_numpy(object, na_value=""),
         }
-        return session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})[0]
+        (scores,) = session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})
+        for dtype, limit in json.loads(metadata.get("float_limits", "{}")).items():
+            scores[(categories.select_dtypes(dtype).abs() >= limit).any(axis=1)] = float("nan")
+        return scores
 
     return predict_frame
 

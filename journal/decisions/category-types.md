@@ -54,7 +54,7 @@ feature names, coefficients and intercepts with this change alone.
 
 - Stored models keep their mismatches until they are retrained. Their exports now score NaN for a few more spellings: an unseen number with an
   exponent, repeated spaces inside a text and, in ONNX, padding other than spaces.
-- An export sees only text. It scores a float32 id above 2^24 by its digits, where `Model` refuses it.
+- An ONNX graph sees only text, so [its caller checks](../bugs/scoring/exports-score-rounded-floats.md) for a float32 id above 2^24.
 - A writer that saves a rounded id without an exponent, as `123456790`, leaves nothing to detect.
 - In a text column, `2.5` and `2.50` are two categories.
 

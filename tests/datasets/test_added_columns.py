@@ -15,7 +15,6 @@ from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.feature_names import find_feature_names, select_schema_files
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.loading import load_shard
 from tests.datasets.rows import encode_table, generate_table, train_model, write_files
 
@@ -34,10 +33,21 @@ def test_pattern_needs_a_match_in_only_one_file(tmp_path, wide_index):
     assert find_names(tmp_path, 100, wide_index, features=("*", "c"), missing="indicator") == ["a", "b", "c"]
 
 
-@pytest.mark.parametrize("wide_index", [0, 99, pytest.param(77, marks=expect_known_issue("32 schemas are merged"))])
+@pytest.mark.parametrize("wide_index", [0, 99])
 def test_column_of_one_small_file_becomes_a_feature(tmp_path, wide_index):
     names = find_names(tmp_path, 100, wide_index, missing="indicator")
-    check_expectation(names == ["a", "b", "c"], names)
+    assert names == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("role_options", [[], ["--categorical", "b*"], ["--ids", "b*"]])
+def test_column_that_no_sampled_file_has_becomes_a_feature(tmp_path, role_options):
+    rows = pa.table({"a": np.sin(np.arange(40)), "b": np.arange(40) % 3, "label": np.arange(40) % 2})
+    contents = dict.fromkeys((f"{index:03}.csv" for index in range(100)), encode_table(rows, "csv"))
+    contents["077.csv"] = encode_table(rows.append_column("b2", rows["label"])[:20], "csv")
+    model = train_model(tmp_path, write_files(tmp_path / "hour", contents), "--missing", "indicator", *role_options)
+    assert (model.row_count, model.coverage) == (3980, 1)
+    margins = model.compute_margins({"a": [0, 0], "b": [0, 0], "b2": [0, 1]})
+    assert margins[0] < margins[1]
 
 
 @pytest.mark.parametrize("setting", ["exclude", "features", "categorical", "ids", "bucket"])

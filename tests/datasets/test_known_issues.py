@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
+from detnewton import Model
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.datasets.listing import DataLocation, has_marker
 from detnewton.datasets.snapshots import find_files
@@ -164,20 +165,17 @@ def test_flipped_bit_in_a_parquet_page_is_refused(tmp_path, has_checksums):
         check_expectation(False, train_model(tmp_path).row_count)
 
 
-@pytest.mark.parametrize(
-    "earlier_count", [1, pytest.param(5, marks=expect_known_issue("the earlier files' null counts as a partition key"))]
-)
+@pytest.mark.parametrize("earlier_count", [1, 5])
 def test_where_accepts_a_numeric_column_that_was_added_to_a_table(tmp_path, earlier_count):
     for seed in range(earlier_count):
         write_deltalake(tmp_path / "table", create_rows(0, seed, 1000), mode="append")
     rows = create_rows(0, 9).append_column("z", [np.random.default_rng(1).normal(size=3000)])
     write_deltalake(tmp_path / "table", rows, mode="append", schema_mode="merge")
     result = run_command("train", "table", "--where=z > -100", "--workers=1", cwd=tmp_path)
-    check_expectation("extra ['z']" not in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
+    assert "z" in Model.load(tmp_path / "model.json").feature_names
 
 
-@expect_known_issue("only a column with an indicator may be absent")
 def test_evaluate_accepts_a_column_that_leaves_the_files(tmp_path):
     pq.write_table(create_rows(0, 0), tmp_path / "training.parquet")
     train_model(tmp_path / "training.parquet", missing="indicator").save(tmp_path / "model.json")
@@ -185,5 +183,4 @@ def test_evaluate_accepts_a_column_that_leaves_the_files(tmp_path):
     pq.write_table(create_rows(0, 1), tmp_path / "hour/a.parquet")
     pq.write_table(create_rows(0, 2).drop_columns("y"), tmp_path / "hour/b.parquet")
     result = run_command("evaluate", "model.json", "hour", cwd=tmp_path)
-    check_expectation("column 'y' is missing" not in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr

@@ -14,7 +14,6 @@ from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.grouped_metrics import GroupedMetrics, GroupedRows
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
 from testing.shards import build_columns, write_columns
@@ -73,10 +72,7 @@ def test_intervals_have_their_stated_coverage(scenario):
 
 @pytest.mark.parametrize(
     ("flag_share", "non_click_weight"),
-    [
-        *((0.002, 1), (0.01, 1), (0.05, 1), (0.01, 4), (0.05, 4)),
-        pytest.param(0.0005, 1, marks=expect_known_issue("without a differing row, the interval has width 0")),
-    ],
+    [(0.002, 1), (0.01, 1), (0.05, 1), (0.01, 4), (0.05, 4), (0.0005, 1)],
 )
 def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     """The model has the true margins, and the baseline lacks a flag. Non-clicks may be sampled and weighted."""
@@ -92,7 +88,7 @@ def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     errors = metrics.values[0, 0] - metrics.values[1, 0] - expected
     half_widths = metrics.compute_half_widths()[0]
     coverage = np.mean(np.abs(errors) <= half_widths)
-    check_expectation(coverage > 0.925, coverage)
+    assert coverage > 0.925
     # With 100 differing rows, the errors are about normal, and an exact interval has 1.96 standard deviations.
     assert np.median(half_widths) < (2.3 if flag_share >= 0.05 else 4) * errors.std()
 
@@ -135,3 +131,21 @@ def test_command_prints_a_row_for_each_segment(tmp_path):
     assert "and the baseline 'converted'" in run_command(*arguments, cwd=tmp_path).stderr
     lines = run_command(*arguments, "--label", "label", cwd=tmp_path).stdout.splitlines()
     assert [(*line.split()[:2], line.count("[")) for line in lines[-2:]] == [("fr", "900", 4), ("de", "500", 4)]
+
+
+@pytest.mark.parametrize("has_rates", [False, True])
+def test_intervals_cover_every_metric_if_segments_lack_the_differing_rows(has_rates):
+    """The segments are samples of one population, whose differences are those of all rows together."""
+    generator, group_count = np.random.default_rng(1), 400
+    groups = np.arange(group_count).repeat(1000)
+    baseline = generator.normal(-2, 0.5, len(groups))
+    margins = np.array([baseline + 2 * (generator.random(len(groups)) < 0.001), baseline])
+    trial_count = 50 if has_rates else 1
+    labels = generator.binomial(trial_count, expit(margins[0])) / trial_count
+    bins = np.rint(100 * (margins + 10)).astype(int)
+    rows = GroupedRows(groups, labels, np.full(len(groups), float(trial_count)), margins, bins)
+    total = GroupedMetrics([rows._replace(groups=0 * groups)].copy, 1, 2)
+    metrics = GroupedMetrics([rows].copy, group_count, 2)
+    errors = np.diff(metrics.values, axis=0)[0] - np.diff(total.values, axis=0)[0]
+    half_widths = metrics.compute_half_widths(total.estimate_row_effects())
+    assert np.mean(np.abs(errors) <= half_widths, axis=1).min() > 0.925

@@ -7,7 +7,6 @@ from scipy.special import expit
 
 from detnewton import Model
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 
 
 def train_model(path, *options):
@@ -36,12 +35,3 @@ def test_an_escaped_nul_does_not_show_that_backslashes_are_literal(tmp_path):
     model = train_model(tmp_path / "rows.csv", "--categorical", "site", "--exclude", "note")
     categories = model and model.encoding.columns[0].categories
     assert categories in (None, (r"a\b",))
-
-
-@expect_known_issue("a separator that is followed by zeros is dropped from text")
-@pytest.mark.parametrize("text", ["1.000", "1,0"])
-def test_texts_with_a_separator_stay_distinct_from_an_integer(tmp_path, text):
-    pd.DataFrame({"code": ["1", text, "500"] * 20, "label": [0, 1] * 30}).to_parquet(tmp_path / "rows.parquet")
-    model = train_model(tmp_path / "rows.parquet", "--categorical", "code")
-    categories = model and model.encoding.columns[0].categories
-    check_expectation(categories is None or len(categories) == 3, categories)

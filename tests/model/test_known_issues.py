@@ -11,7 +11,7 @@ import pytest
 from detnewton import Model
 from detnewton.errors import InputError
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
-from testing.exports import load_onnx, load_skops
+from testing.exports import load_skops
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_encoded_model
 from testing.tables import train_model
@@ -43,29 +43,16 @@ def test_untyped_model_matches_a_widened_float16_or_refuses_it():
         check_expectation((margins == expected).all(), (margins, expected))
 
 
-@expect_known_issue("an export sees only the cell's text")
-@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
-def test_export_gives_no_score_to_a_rounded_float32_id(tmp_path, load_export):
-    model, frame = build_integer_model("16777216", "16777217"), pd.DataFrame({"x": np.float32([16777217])})
-    with pytest.raises(InputError):
-        model.predict_proba(frame)
-    scores = load_export(model, tmp_path)(frame)
-    check_expectation(np.isnan(scores).all(), scores)
-
-
-@expect_known_issue("an export has a finite table of spellings")
-@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
-def test_export_scores_an_integer_with_an_exponent_as_the_model_does(tmp_path, load_export):
+@expect_known_issue("the pipeline has a finite table of spellings")
+def test_skops_scores_an_integer_with_an_exponent_as_the_model_does(tmp_path):
     model, frame = build_integer_model("1", "7"), pd.DataFrame({"x": ["7", "70e-1"]})
-    scores = load_export(model, tmp_path)(frame)
+    scores = load_skops(model, tmp_path)(frame)
     assert scores[0] == pytest.approx(model.predict_proba(frame)[0])
     check_expectation(np.allclose(scores, model.predict_proba(frame)), scores)
 
 
-@expect_known_issue("variable-length binary is read as text, without its padding")
-def test_binary_categories_that_differ_in_padding_bytes_stay_distinct(tmp_path):
-    rows = pa.table({"code": [b"\x01\x20", b"\x01\x09", b"\x02\x02"] * 20, "label": [0, 1] * 30})
-    pq.write_table(rows, tmp_path / "rows.parquet")
-    with suppress(InputError):
-        categories = train_model(tmp_path, categorical=("code",)).encoding.columns[0].categories
-        check_expectation(len(categories) == 3, categories)
+@expect_known_issue("ids have no profile, which would show that the column has both spellings")
+def test_ids_that_differ_in_zero_decimals_stay_distinct(tmp_path):
+    pq.write_table(pa.table({"ad": ["1", "1.000"] * 30, "x": range(60), "label": [0, 1] * 30}), tmp_path / "a.parquet")
+    margins = train_model(tmp_path, ids=("ad",)).compute_margins({"ad": ["1", "1.000"], "x": [0, 0]})
+    check_expectation(margins[0] < margins[1], margins)

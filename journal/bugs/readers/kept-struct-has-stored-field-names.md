@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing clients and connectors.
 
 **Cause.** Only the flattened fields were mapped. The whole struct was read as stored.
 
-**Fix.** The struct is built from its mapped fields. Structs inside lists are still read as stored.
+**Fix.** The struct is built from its mapped fields. Structs inside lists needed [another fix](kept-list-has-stored-field-names.md).
 
 **Test.** `test_kept_struct_has_the_current_fields`.
 

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
-from functools import cache, partial
+from decimal import Decimal
+from functools import cache, lru_cache, partial
 from urllib.parse import unquote
 
 import pyarrow as pa
@@ -10,6 +11,7 @@ import pyarrow as pa
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileMetadata, PartitionValue
 from detnewton.model.cell_text import fold_name
+from detnewton.readers.column_mapping import decode_leaf_columns
 from detnewton.readers.table_file import RowSpan, TableFile
 from detnewton.row_filter.values import can_match_partition, convert_to_datetime
 
@@ -19,6 +21,7 @@ PartitionFilter = Callable[[FileMetadata], bool]
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 _PARTITION_METADATA = {b"detnewton.partition": b""}
+_MAX_DECIMAL_PRECISION = 38
 _TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
 
 
@@ -67,6 +70,12 @@ def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
     return can_match_values
 
 
+@lru_cache(maxsize=16)
+def _find_decimal_scales(column_mapping: bytes) -> dict[str, int]:
+    columns = decode_leaf_columns(column_mapping) if column_mapping else {}
+    return {name: column.decimal_scale for name, column in columns.items() if column.decimal_scale}
+
+
 def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
     """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
     is_untyped, metadata = metadata is None, metadata or parse_path_metadata(table.path)
@@ -78,14 +87,19 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> Ta
     temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
     decimal_names = frozenset(fold_name(key) for key in metadata.decimal_keys if key in constants)
     untyped_names = frozenset(map(fold_name, constants if is_untyped else ()))
-    fields = [pa.field(key, _TYPES[type(value)], metadata=_PARTITION_METADATA) for key, value in constants.items()]
+    types = {key: _TYPES[type(value)] for key, value in constants.items()}
+    cells: dict[str, PartitionValue | Decimal] = dict(constants)
+    for key, scale in _find_decimal_scales(metadata.column_mapping).items():
+        if constants.get(key) is not None:
+            types[key], cells[key] = pa.decimal128(_MAX_DECIMAL_PRECISION, scale), Decimal(str(constants[key]))
+    fields = [pa.field(key, data_type, metadata=_PARTITION_METADATA) for key, data_type in types.items()]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
 
     def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored_columns = span.read_columns([name for name in names if name not in constants])
         for name in names:
             if name in constants:
-                yield pa.chunked_array([pa.repeat(constants[name], span.row_count)])
+                yield pa.chunked_array([pa.repeat(pa.scalar(cells[name], types[name]), span.row_count)])
             else:
                 yield next(stored_columns)
 

@@ -16,18 +16,23 @@ from detnewton.readers.tables import RowSpan, TableFile, open_table
 
 
 def add_absent_columns(table: TableFile, model: Model, files: Sequence[DataFile], dialect: CsvDialect) -> TableFile:
-    """Add each column that `model` was trained to find missing, and that another one of `files` has."""
+    """If `model` allows missing cells, add each of its columns that another one of `files` has."""
     if not (model.encoding and model.encoding.allows_missing):
         return table
-    optional_names = [column.name for column in model.encoding.columns if column.has_indicator]
+    optional_names = [column.name for column in model.encoding.columns]
     optional_names += [column.name for column in list_id_columns(model.id_fields)]
     present_names = {*table.schema.names, *table.vector_types}
-    null_fields = {
-        name: pa.field(name, pa.null())
+    absent_names = [
+        name
         for name in optional_names
         if table.resolve_name(name) not in present_names
         and any(fold_name(name) in _read_folded_names(file, dialect) for file in reversed(files))
-    }
+    ]
+    return add_null_columns(table, absent_names)
+
+
+def add_null_columns(table: TableFile, null_names: Sequence[str]) -> TableFile:
+    null_fields = {name: pa.field(name, pa.null()) for name in null_names}
 
     def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored = span.read_columns([name for name in names if name not in null_fields])

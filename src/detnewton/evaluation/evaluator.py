@@ -75,13 +75,15 @@ def evaluate_files(
         )
         if segment_columns or baseline:
             rows.assign_bins(histograms)
+        row_effects = None
         if baseline:
-            report = replace(report, baseline=compute_metrics(statistics[1]), difference=compare_all_rows(rows))
+            difference, row_effects = compare_all_rows(rows)
+            report = replace(report, baseline=compute_metrics(statistics[1]), difference=difference)
         if segment_columns:
             indices, values = segment_index.merge_segments()
             if len(values) < len(indices):
                 rows.renumber_segments(indices)
-            report = replace(report, segments=evaluate_segments(rows, values))
+            report = replace(report, segments=evaluate_segments(rows, values, row_effects))
     return report
 
 

@@ -22,6 +22,7 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.datasets.table_logs.roots import find_current_files
 from detnewton.errors import InputError
 from detnewton.evaluation.absent_columns import add_absent_columns
+from detnewton.evaluation.kept_columns import KeptColumns, read_kept_column
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions, describe_contradiction
 from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
@@ -47,7 +48,6 @@ _WRITERS = {
     ".parquet": partial(pq.ParquetWriter, use_dictionary=False),
     ".arrow": pa.ipc.new_file,
 }
-_WRITABLE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 # Fixed, so that the order of the additions does not depend on the number of threads.
 _COLUMNS_PER_TASK = 16
 _MAX_THREAD_COUNT = 4
@@ -154,50 +154,12 @@ def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
     return convert_to_arrow(compute_probabilities(compute_span_margins(model, span, executor)))
 
 
-def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema:
-    fields = []
-    for name in keep_columns:
-        stored_name = table.resolve_name(name)
-        if (count := [*table.schema.names, *table.vector_types, *table.struct_types].count(stored_name)) != 1:
-            raise InputError(f"column {name!r} to keep occurs {count} times, expected once")
-        data_type = (table.vector_types | table.struct_types).get(stored_name) or table.schema.field(stored_name).type
-        data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
-        fields.append((name, _WRITABLE_TYPES.get(data_type, data_type)))
-    return pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])
-
-
-def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
-    if pa.types.is_floating(column.type):
-        return np.array_equal(column.to_numpy(), other.to_numpy(), equal_nan=True)
-    return bool(column.equals(other))
-
-
-def _read_kept_column(span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
-    """`field` has the type in the first file with rows, which must hold the cells unchanged."""
-    (column,) = span.read_columns([field.name])
-    try:
-        if pa.types.is_dictionary(column.type):
-            # Arrow cannot decode a dictionary of views directly.
-            value_type = _WRITABLE_TYPES.get(column.type.value_type, column.type.value_type)
-            chunks = [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in column.chunks]
-            column = pa.chunked_array(chunks, value_type)
-        column.validate(full=True)
-        kept = column.cast(field.type)
-        if kept.type == column.type or kept.null_count == len(kept) or _has_same_values(column, kept.cast(column.type)):
-            return kept
-    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
-        raise InputError(f"column {field.name!r} cannot be kept with type {field.type}: {error}") from error
-    raise InputError(
-        f"column {field.name!r} cannot be kept: it has type {column.type}, and the first file's type {field.type} "
-        "would change its cells; score the files separately"
-    )
-
-
 def _score_files(
     model: Model, files: list[DataFile], dialect: CsvDialect, keep_columns: list[str], executor: Executor
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
     schema = file_schema = None
+    kept_columns = KeptColumns(model, files, dialect, keep_columns)
     conventions: set[Convention] = set()
     can_score_empty_row = all(term.allows_missing for term in model.scorer.numeric_terms)
     empty_rows = EmptyRows.KEEP if can_score_empty_row else EmptyRows.OMIT_TRAILING
@@ -205,7 +167,9 @@ def _score_files(
         with translate_read_errors(f"file {file.path}"):
             try:
                 table, input_columns = open_input([model], file, dialect, empty_rows=empty_rows, input_files=files)
-                file_schema = _build_output_schema(table, keep_columns)
+                table = kept_columns.add_absent_columns(file, table)
+                fields = kept_columns.list_fields(file, table, is_final=schema is None)
+                file_schema = pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])
             except InputError:
                 # Without any schema for the output, the last file's error is raised.
                 if (file_schema is not None or file is not files[-1]) and is_empty_file(file):
@@ -215,7 +179,7 @@ def _score_files(
                 if schema is None:
                     schema = file_schema
                     yield pa.Table.from_batches([], schema)
-                kept = [_read_kept_column(span, schema.field(name)) for name in keep_columns]
+                kept = [read_kept_column(file, table, span, schema.field(name)) for name in keep_columns]
                 yield pa.Table.from_arrays([*kept, _score_span(model, span, executor)], schema=schema)
     if schema is None:
         yield pa.Table.from_batches([], file_schema)

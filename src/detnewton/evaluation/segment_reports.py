@@ -34,18 +34,23 @@ class EvaluationReport(Evaluation, frozen=True, kw_only=True):
     """Those with a positive sample weight, by descending row count."""
 
 
-def compare_all_rows(rows: ScoredRows) -> dict[str, MetricDifference | None]:
-    return next(_build_differences(GroupedMetrics(partial(_read_groups, rows, None), 1, rows.model_count)))
+def compare_all_rows(rows: ScoredRows) -> tuple[dict[str, MetricDifference | None], np.ndarray]:
+    """Return the differences, and `GroupedMetrics.estimate_row_effects`."""
+    metrics = GroupedMetrics(partial(_read_groups, rows, None), 1, rows.model_count)
+    row_effects = metrics.estimate_row_effects()
+    return next(_build_differences(metrics, row_effects)), row_effects
 
 
-def evaluate_segments(rows: ScoredRows, values: list[dict[str, str | None]]) -> list[EvaluationReport]:
-    """`values` has an item for each segment index."""
+def evaluate_segments(
+    rows: ScoredRows, values: list[dict[str, str | None]], row_effects: np.ndarray | None
+) -> list[EvaluationReport]:
+    """`values` has an item for each segment index. `row_effects` is from `compare_all_rows`, if it has run."""
     row_counts, reports = np.zeros(len(values), np.int64), []
     for block in rows.read_blocks():
         row_counts += np.bincount(block["segment"], minlength=len(values))
     for batch in _divide_segments(row_counts):
         metrics = GroupedMetrics(partial(_read_groups, rows, batch), len(batch), rows.model_count)
-        differences = list(_build_differences(metrics)) if rows.model_count > 1 else None
+        differences = None if row_effects is None else list(_build_differences(metrics, row_effects))
         for index, (model, *baseline) in enumerate(metrics.values.transpose(2, 0, 1).tolist()):
             if not math.isnan(click_rate := metrics.click_rates.item(index)):
                 report = EvaluationReport(
@@ -85,8 +90,10 @@ def _build_metrics(values: list[float]) -> Metrics:
     return Metrics(log_loss=values[0], normalized_entropy=entropy, calibration=calibration, auc=auc)
 
 
-def _build_differences(metrics: GroupedMetrics) -> Iterator[dict[str, MetricDifference | None]]:
-    estimates, half_widths = metrics.values[0] - metrics.values[1], metrics.compute_half_widths()
+def _build_differences(
+    metrics: GroupedMetrics, row_effects: np.ndarray
+) -> Iterator[dict[str, MetricDifference | None]]:
+    estimates, half_widths = metrics.values[0] - metrics.values[1], metrics.compute_half_widths(row_effects)
     for group in zip(estimates.T.tolist(), half_widths.T.tolist(), strict=True):
         yield dict(zip(Metrics.__struct_fields__, map(_build_difference, *group), strict=True))
 

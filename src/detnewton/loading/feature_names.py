@@ -33,7 +33,7 @@ def select_schema_files(files: Sequence[File], get_size: Callable[[File], int], 
     """
     largest = heapq.nlargest(_MAX_SCHEMA_ATTEMPT_COUNT - 1, range(1, len(files)), key=lambda i: get_size(files[i]))
     ranked = list(enumerate([0, *largest])) if files else []
-    if files and (settings.missing or settings.exclude):
+    if files and (settings.missing or settings.exclude or settings.row_filter):
         bit_count = _SEARCHED_SCHEMA_BITS
         spaced = (int(f"{n:0{bit_count}b}"[::-1], 2) * len(files) >> bit_count for n in range(1, 2**bit_count))
         ranked += enumerate([len(files) - 1, *spaced], _COMPARED_SCHEMA_COUNT)
@@ -63,7 +63,8 @@ def find_feature_names(
             unmatched_patterns = {key: error for key, error in previous.items() if key in result.unmatched_patterns}
             readable.append((result, file))
             remaining_count -= result.has_rows
-        if (remaining_count <= 0 and not unmatched_patterns) or len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
+        is_complete = not unmatched_patterns and not all(columns.predates_filter for columns, _ in readable)
+        if (remaining_count <= 0 and is_complete) or len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
             break
     if errors and not readable:
         cause, file = errors[0]
@@ -71,6 +72,11 @@ def find_feature_names(
     for error in unmatched_patterns.values():
         raise error
     schemas = [(columns, file.size) for columns, file in readable if columns.has_rows]
+    # `where` reads a table's added column as nulls in earlier files, which do not show whether it is a feature.
+    schemas.sort(key=lambda item: item[0].predates_filter)
+    voter_count = min(
+        sum(not columns.predates_filter for columns, _ in schemas) or len(schemas), _COMPARED_SCHEMA_COUNT
+    )
 
     def count_votes(names: list[str]) -> tuple[int, int]:
         sizes = [size for columns, size in schemas if set(columns.feature_names) == set(names)]
@@ -78,10 +84,19 @@ def find_feature_names(
 
     name_lists = [columns.feature_names for columns, _ in schemas]
     first_names = readable[0][0].feature_names if readable else []
-    names = max(name_lists[:_COMPARED_SCHEMA_COUNT], key=count_votes, default=first_names)
+    names = max(name_lists[:voter_count], key=count_votes, default=first_names)
     unselected_names = set[str]().union(*(columns.unselected_names for columns, _ in schemas))
     id_columns = list(dict.fromkeys(column for columns, _ in schemas for column in columns.stored_id_columns))
     return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names), id_columns
+
+
+def add_older_id_columns(
+    id_columns: list[StoredIdColumn], files: Sequence[DataFile], settings: DataSettings
+) -> list[StoredIdColumn]:
+    """Add the `stored_id_columns` of `files`, one of each older snapshot. Loading reports an unreadable one."""
+    results = _read_schemas(files, settings, _MERGED_SCHEMA_COUNT) if id_columns else ()
+    older = (column for item in results if isinstance(item, FileColumns) for column in item.stored_id_columns)
+    return list(dict.fromkeys([*id_columns, *older]))
 
 
 def _read_schemas(

@@ -16,7 +16,7 @@ import msgspec
 from detnewton.errors import InputError
 from detnewton.files import lock_directory, write_atomically
 from detnewton.model.cached_attribute import CachedAttribute
-from detnewton.model.encoding import Encoding, IdField, has_typed_keys
+from detnewton.model.encoding import Encoding, IdField
 from detnewton.model.ids.coefficients import IdCoefficients
 
 if TYPE_CHECKING:  # NumPy is imported only when a model scores rows.
@@ -36,7 +36,8 @@ TYPED_FORMAT_VERSION = 4
 ID_FORMAT_VERSION = 5
 """Of a model with `Encoding.id_fields`, which a version 4 reader ignores."""
 TYPED_ID_FORMAT_VERSION = 6
-"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys."""
+"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys, or with one of
+`EXACT_CATEGORY_TYPES`."""
 
 
 class _FormatHeader(msgspec.Struct):
@@ -118,8 +119,9 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if self.encoding is not None and any(column.category_type for column in self.encoding.columns):
             msgspec.structs.force_setattr(self, "format_version", TYPED_FORMAT_VERSION)
         if self.id_fields:
-            id_format_version = TYPED_ID_FORMAT_VERSION if has_typed_keys(self.id_fields) else ID_FORMAT_VERSION
-            msgspec.structs.force_setattr(self, "format_version", id_format_version)
+            msgspec.structs.force_setattr(self, "format_version", ID_FORMAT_VERSION)
+        if self.encoding is not None and self.encoding.has_typed_keys:
+            msgspec.structs.force_setattr(self, "format_version", TYPED_ID_FORMAT_VERSION)
         if self.ids and len(self.ids.id_counts) != len(self.id_fields):
             raise ValueError(f"ids has {len(self.ids.id_counts)} id_counts for {len(self.id_fields)} id_fields")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:

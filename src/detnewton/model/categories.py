@@ -22,10 +22,12 @@ CAST_ADVICE = "cast the column to integers or to text, in training and in scorin
 _WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0+")
 """pandas writes the integers of a column with nulls in this form, so it is an integer in a text column too."""
 _INTEGER = re.compile(r"(?:\+|(-))?([0-9]+)(?:\.0+|,00?)?")
+_SUFFIXED_INTEGER = re.compile(r"(?:0|-?[1-9][0-9]*)(\.0+|,00?|)")
 _SCIENTIFIC_NUMBER = re.compile(r"[+-]?[0-9]+(?:[.,][0-9]+[eE][+-]?|[eE][+-])[0-9]{1,3}")
 """Without a fraction or a signed exponent, 12e45 is a hexadecimal hash."""
-_EXACT_INTEGER_LIMITS = {np.float16: 2**11, np.float32: 2**24, np.float64: 2**53}
+EXACT_INTEGER_LIMITS = {np.float16: 2**11, np.float32: 2**24, np.float64: 2**53}
 """The smallest magnitude to which the type rounds two integers."""
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 _BOOLEAN_LITERALS = {"false": "0", "true": "1"}
 _BOOLEAN_PAIRS = {"yes", "no"}, {"y", "n"}, {"t", "f"}
 
@@ -51,7 +53,7 @@ def format_cell(cell: Any) -> str:
         case Decimal():
             return format_cell(f"{value:f}")
         case float():
-            limit = _EXACT_INTEGER_LIMITS.get(type(cell), _EXACT_INTEGER_LIMITS[np.float64])
+            limit = EXACT_INTEGER_LIMITS.get(type(cell), EXACT_INTEGER_LIMITS[np.float64])
             if value.is_integer() and abs(value) < limit:
                 return str(int(value))
             raise InexactCategoryError(f"the floating-point value {value} is not an integer of magnitude below {limit}")
@@ -62,9 +64,11 @@ def format_cell(cell: Any) -> str:
 
 def canonicalize_category(spelling: str, category_type: CategoryType) -> str:
     """Return the identity of a result of `format_cell`, or raise `InexactCategoryError`."""
+    if category_type is CategoryType.BINARY:
+        return spelling
     text = unicodedata.normalize("NFC", spelling.strip(PADDING_CHARACTERS))
-    if category_type is CategoryType.TEXT:
-        if match := _WIDENED_INTEGER.fullmatch(text):
+    if category_type in (CategoryType.TEXT, CategoryType.EXACT_TEXT):
+        if (match := _WIDENED_INTEGER.fullmatch(text)) and (category_type is CategoryType.TEXT or text.endswith(".0")):
             return match[1]
         return MISSING_CATEGORY if text in NULL_MARKERS else text.lower() if text.lower() in _BOOLEAN_LITERALS else text
     if match := _INTEGER.fullmatch(text):
@@ -82,7 +86,7 @@ def _canonicalize_scientific_number(text: str) -> str:
     if number != int(number):
         return text
     has_all_digits = len(number.as_tuple().digits) > number.adjusted()
-    if abs(number) >= _EXACT_INTEGER_LIMITS[np.float64 if has_all_digits else np.float32]:
+    if abs(number) >= EXACT_INTEGER_LIMITS[np.float64 if has_all_digits else np.float32]:
         raise InexactCategoryError(f"{text!r} is a floating-point value, which may be a rounded integer")
     return str(int(number))
 
@@ -97,13 +101,41 @@ def resolve_category_type(spellings: Collection[str]) -> CategoryType:
         try:
             identities.add(canonicalize_category(spelling, CategoryType.INTEGER).lower())
         except InexactCategoryError:  # It counts as an integer, so that a column of such cells is refused when loaded.
-            identities.add(str(_EXACT_INTEGER_LIMITS[np.float64]))
+            identities.add(str(EXACT_INTEGER_LIMITS[np.float64]))
     if not (identities := identities - {MISSING_CATEGORY}):
         return CategoryType.TEXT
     pairs = [pair for pair in _BOOLEAN_PAIRS if pair <= identities]
     if not identities.difference(_BOOLEAN_LITERALS, _BOOLEAN_LITERALS.values(), *pairs):
         return CategoryType.BOOLEAN
     return CategoryType.INTEGER if all(map(_INTEGER.fullmatch, identities)) else CategoryType.TEXT
+
+
+def find_integer_suffix(spelling: str, delimiter: str = ",") -> str | None:
+    """Return the separator and the zeros after an integer's own digits, or None if `spelling` has another form.
+
+    A writer of numbers gives a file's column one suffix. That of pandas counts as none, because it depends on the nulls
+    of each appended frame: `.0`, or `,0` in a CSV file whose `delimiter` allows decimal commas.
+    """
+    if not (match := _SUFFIXED_INTEGER.fullmatch(spelling.strip(PADDING_CHARACTERS))):
+        return None
+    return "" if match[1] == ".0" or (match[1] == ",0" and delimiter != ",") else match[1]
+
+
+def has_significant_padding(spellings: Collection[str]) -> bool:
+    """Return whether a binary column's distinct `spellings` are bytes, and not text that a writer has padded."""
+    texts = {MISSING_CATEGORY, *spellings}
+    is_distinct = len({text.strip(PADDING_CHARACTERS) for text in texts}) == len(texts)
+    return not is_distinct or any(_CONTROL_CHARACTER.search(text) for text in texts)
+
+
+def escape_padding(spelling: str) -> str:
+    """Return a text that keeps the padding of `spelling` under the rule of text categories."""
+    if spelling == spelling.strip(PADDING_CHARACTERS):
+        return spelling
+    return "".join(
+        "".join(f"\\x{byte:02x}" for byte in character.encode()) if character in PADDING_CHARACTERS else character
+        for character in spelling
+    )
 
 
 def find_representatives(texts: Collection[str], category_type: CategoryType | None = None) -> dict[str, str]:

@@ -94,7 +94,7 @@ class CategoryEncoder:
             if column.category_type
             else UntypedMatcher(column, matches_values, is_training)
         )
-        self.matches_values = matches_values
+        self.matches_values, self._is_binary = matches_values, column.category_type is CategoryType.BINARY
         self.other_offset = self.matcher.other_offset
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self.matcher.find_offset)
         self._plain_offsets = _OffsetCache(self.matcher.find_offset)
@@ -117,6 +117,8 @@ class CategoryEncoder:
         `cells` are the Python values of the array `column`, and `indices` are those of its rows among them.
         A refused cell that no row in the mask `is_selected` has gets `other_offset`.
         """
+        if self._is_binary:
+            check_trailing_bytes(column)
         if type(cells) is list and len(cells) <= _CACHED_CELL_COUNT and _PLAIN_TYPES.issuperset(map(type, cells)):
             with suppress(InputError):  # The loop below finds the row, if the refused cell has one.
                 known = np.fromiter(map(self._plain_offsets.__getitem__, cells), np.int32, len(cells))
@@ -139,6 +141,18 @@ class CategoryEncoder:
                 row_index = len(offsets) if indices is None else int(((indices == len(offsets)) & is_checked).argmax())
                 raise CellError(row_index, str(error)) from None
         return np.array(offsets, np.int32)[slice(None) if indices is None else indices]
+
+
+def check_trailing_bytes(column: Any) -> None:
+    """Raise `TypeError` if `column` is a NumPy array of bytes that has a cell shorter than its item size."""
+    if (
+        isinstance(column, np.ndarray)
+        and column.dtype.kind == "S"
+        and (np.char.str_len(column) < column.itemsize).any()
+    ):
+        raise TypeError(
+            f"an array of type {column.dtype} drops the trailing NUL bytes of binary cells; use type object"
+        )
 
 
 def restore_float_type(cells: Iterable[Any], column: Any) -> Iterable[Any]:

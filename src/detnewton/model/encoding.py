@@ -6,7 +6,7 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 
 import enum
 import json
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -28,6 +28,14 @@ class CategoryType(enum.StrEnum):
     TEXT = enum.auto()
     INTEGER = enum.auto()
     BOOLEAN = enum.auto()
+    EXACT_TEXT = enum.auto()
+    """`TEXT` in which 1.000 is not 1."""
+    BINARY = enum.auto()
+    """Padding bytes count too."""
+
+
+EXACT_CATEGORY_TYPES = CategoryType.EXACT_TEXT, CategoryType.BINARY
+"""Release 0.5.0 cannot decode them."""
 
 
 class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -101,10 +109,6 @@ class IdField(msgspec.Struct, frozen=True):
         return self.name == other.name and own == others
 
 
-def has_typed_keys(fields: Iterable[IdField]) -> bool:
-    return any(column.key_type for field in fields for column in field.columns)
-
-
 def list_id_columns(fields: Sequence[IdField]) -> list[IdColumn]:
     return list(dict.fromkeys(column for field in fields for column in field.columns))
 
@@ -117,6 +121,12 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     """See `UntypedMatcher`. False in the models of release 0.2.0, which were trained on exact spellings."""
     id_fields: tuple[IdField, ...] | msgspec.UnsetType = msgspec.UNSET
     """Sorted by name. They are not among the features."""
+
+    @property
+    def has_typed_keys(self) -> bool:
+        """Whether release 0.5.0 would give a cell another id or category."""
+        has_typed_ids = any(column.key_type for column in list_id_columns(self.id_fields or ()))
+        return has_typed_ids or any(column.category_type in EXACT_CATEGORY_TYPES for column in self.columns)
 
     def list_id_field_names(self) -> list[str]:
         return [field.name for field in self.id_fields or ()]

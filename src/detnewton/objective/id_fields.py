@@ -18,6 +18,11 @@ _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
 _TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
 """If files differ. Each of these types also reads the text that another file has for the same id."""
+_ID_TYPES = {
+    CategoryType.TEXT: IdType.TEXT,
+    CategoryType.EXACT_TEXT: IdType.EXACT_TEXT,
+    CategoryType.BINARY: IdType.BINARY,
+}
 
 
 def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[list[str], tuple[IdField, ...]]:
@@ -58,7 +63,7 @@ def _find_column(name: str, selected: dict[str, IdColumn]) -> IdColumn:
 def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColumn] | None) -> Encoding:
     """Give each column of ids one type. A column that is also a feature follows that feature's type.
 
-    `stored_columns` are those of the newest snapshot's schemas. None keeps the untyped keys of release 0.5.0.
+    `stored_columns` are those of the window's schemas. None keeps the untyped keys of release 0.5.0.
     """
     if stored_columns is None or not encoding.id_fields:
         return encoding
@@ -74,8 +79,8 @@ def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColum
             id_type = next((item for item in _TYPE_PRECEDENCE if item in types), IdType.TEXT)
         elif feature.category_type is CategoryType.TEXT and IdType.BINARY in types:
             return column  # A category's bytes are text, and never a UUID.
-        elif feature.category_type is CategoryType.TEXT:
-            id_type = IdType.TEXT
+        elif feature.category_type in _ID_TYPES:
+            id_type = _ID_TYPES[feature.category_type]
         else:
             id_type = IdType.INTEGER if types == {IdType.INTEGER} else IdType.NUMBER
         return replace(column, id_type=id_type, is_list=column.is_list or any(item.is_list for item in stored))

@@ -45,8 +45,7 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
 
 def _convert_to_floats(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missing: bool) -> np.ndarray:
     if column.type.id not in _NUMPY_TYPES:
-        value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-        if value_type in TEXT_TYPES:
+        if (value_type := get_value_type(column)) in TEXT_TYPES:
             return _parse_text(convert_to_text(column), name, span, allows_missing)
         column = _cast_to_float(column.cast(value_type))
     if column.null_count:
@@ -120,6 +119,15 @@ def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> t
             raise describe_cell(name, span, span.find_selected_row(indices == index) or 0, cause) from None
 
     return starmap(decode_text, enumerate(values)) if span.text_source else values, indices
+
+
+def get_value_type(column: pa.ChunkedArray) -> pa.DataType:
+    return column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+
+
+def is_binary_column(column: pa.ChunkedArray, span: RowSpan) -> bool:
+    """Return whether the file declares variable-length binary. The cells of a CSV file are text."""
+    return not span.text_source and get_value_type(column) in (pa.binary(), pa.large_binary(), pa.binary_view())
 
 
 def describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:

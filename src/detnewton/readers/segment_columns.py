@@ -5,7 +5,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from detnewton.model.categories import InexactCategoryError, canonicalize_category, format_cell, format_segment_name
+from detnewton.model.categories import (
+    InexactCategoryError,
+    canonicalize_category,
+    escape_padding,
+    format_cell,
+    format_segment_name,
+)
 from detnewton.model.encoding import CategoryType
 from detnewton.numerics.split_rows import SegmentColumn
 from detnewton.readers import cells
@@ -25,6 +31,8 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         if part.selection:
             kept_indices = {index for index in kept_indices if counts[index]}
         kept_values = (value for index, value in enumerate(values) if index in kept_indices)
+        if cells.is_binary_column(stored, part):
+            kept_values = (escape_padding(format_cell(value)) for value in kept_values)
         texts = list(map(format_segment_value, kept_values))
         codes = np.full(len(counts), len(texts), np.uint8)
         codes[sorted(kept_indices)] = np.arange(len(texts))
@@ -35,10 +43,10 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         yield SegmentColumn(names, row_codes)
 
 
-def format_segment_value(cell: object) -> str:
+def format_segment_value(cell: object, category_type: CategoryType = CategoryType.TEXT) -> str:
     """Return the identity of a category, which does not depend on the file's type, or else the text of `cell`."""
     try:
-        return canonicalize_category(format_cell(cell), CategoryType.TEXT)
+        return canonicalize_category(format_cell(cell), category_type)
     except (InexactCategoryError, TypeError):
         return str(cell)
 

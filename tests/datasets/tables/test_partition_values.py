@@ -18,6 +18,7 @@ from pyiceberg.types import DoubleType, StringType
 from detnewton.datasets.table_logs.roots import open_table_log
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.evaluation.predictions import score_file
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
@@ -131,6 +132,51 @@ def test_kept_struct_has_the_current_fields(tmp_path):
     assert kept == [{"height": 1, "width": 2, "os": {"family": "b"}}, None] * 150
 
 
+def read_kept_cells(directory, location, name):
+    score_file(MODEL, str(location), directory / "scores.parquet", [name])
+    return {repr(cell) for cell in pq.read_table(directory / "scores.parquet")[name].to_pylist()}
+
+
+@pytest.mark.parametrize(
+    ("path", "wrap_struct"),
+    [
+        ("cell.element", lambda item: [item, None]),
+        ("cell.element.element", lambda item: [[item], None, []]),
+        ("cell.ads.element", lambda item: {"ads": [item]}),
+        ("cell.value", lambda item: [("first", item)]),
+    ],
+)
+def test_kept_struct_in_a_list_or_map_has_the_current_fields(tmp_path, path, wrap_struct):
+    def build_rows(item):
+        data_type = pa.map_(pa.string(), pa.scalar(item).type) if path == "cell.value" else None
+        return create_keyed_rows([1]).append_column("cell", pa.array([wrap_struct(item)] * 300, data_type))
+
+    table = write_iceberg_table(tmp_path, build_rows({"width": 1, "height": 2, "address": "a"}), IdentityTransform())
+    parent = path.removesuffix(".value")
+    for old_name, new_name in ("width", "other"), ("height", "width"), ("other", "height"):
+        table.update_schema().rename_column(f"{path}.{old_name}", new_name).commit()
+    table.update_schema().delete_column(f"{path}.address").add_column(
+        (*parent.split("."), "kind"), StringType()
+    ).commit()
+    table.append(build_rows(later := {"height": 3, "width": 4, "kind": "b"}))
+    expected = wrap_struct({"height": 1, "width": 2, "kind": None}), wrap_struct(later)
+    assert read_kept_cells(tmp_path, table.metadata_location, "cell") == set(map(repr, expected))
+
+
+def test_kept_struct_in_a_delta_list_has_its_logical_field_names(tmp_path):
+    write_deltalake(tmp_path / "table", create_keyed_rows([[{"stored": 1}], None, [None]]))
+    path = tmp_path / "table/_delta_log/00000000000000000000.json"
+    actions = list(map(json.loads, path.read_text().splitlines()))
+    (metadata,) = (action["metaData"] for action in actions if "metaData" in action)
+    schema = json.loads(metadata["schemaString"])
+    for field in *schema["fields"], (nested := schema["fields"][-1]["type"]["elementType"]["fields"][0]):
+        field["metadata"] = {"delta.columnMapping.physicalName": field["name"]}
+    nested["name"] = "logical"
+    metadata |= {"schemaString": json.dumps(schema), "configuration": {"delta.columnMapping.mode": "name"}}
+    path.write_text("\n".join(map(json.dumps, actions)))
+    assert read_kept_cells(tmp_path, tmp_path / "table", "key") == {"[{'logical': 1}]", "None", "[None]"}
+
+
 def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path):
     table = write_iceberg_table(tmp_path, create_keyed_rows(range(20)), BucketTransform(2), "b")
     table.update_spec().remove_field("b").commit()
@@ -179,13 +225,12 @@ def test_where_compares_a_long_decimal_key_with_a_quoted_number(tmp_path):
         assert count_rows(tmp_path, condition) == 300
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a fractional decimal key is a float")
 def test_decimal_key_is_a_category(tmp_path):
     write_deltalake(tmp_path / "table", create_keyed_rows(DECIMALS), partition_by=["key"])
-    assert train_model(tmp_path / "table", categorical=("key",)).row_count == 900
+    model = train_model(tmp_path / "table", categorical=("key",))
+    assert (model.row_count, model.encoding.columns[-1].categories) == (900, ("1.50", "10.00", "2.25"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kept column has the type of the first file")
 @pytest.mark.parametrize("is_key", [False, True])
 def test_predict_keeps_an_added_column_and_a_key_with_nulls(tmp_path, is_key):
     if is_key:
@@ -194,7 +239,9 @@ def test_predict_keeps_an_added_column_and_a_key_with_nulls(tmp_path, is_key):
         write_deltalake(tmp_path / "table", create_keyed_rows(["a"]).drop_columns("key"))
         write_deltalake(tmp_path / "table", create_keyed_rows(["a"]), mode="append", schema_mode="merge")
     MODEL.save(tmp_path / "model.json")
-    assert run_command("predict", tmp_path / "model.json", tmp_path / "table", "--keep", "key").returncode == 0
+    result = run_command("predict", tmp_path / "model.json", tmp_path / "table", "--keep", "key")
+    assert result.returncode == 0, result.stderr
+    assert sorted(line.split(",")[0] for line in result.stdout.splitlines()[1:]) == [""] * 300 + ['"a"'] * 300
 
 
 def test_evaluation_by_a_whole_struct_names_a_field(tmp_path):

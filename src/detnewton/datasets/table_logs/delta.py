@@ -5,7 +5,7 @@ import json
 import struct
 import uuid
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import cached_property
 from typing import Any
 from urllib.parse import unquote
@@ -25,7 +25,7 @@ from detnewton.datasets.table_logs.base import (
 from detnewton.datasets.table_logs.delta_actions import DeltaDirectory, load_state
 from detnewton.errors import InputError
 from detnewton.formats.splits import PartitionValue
-from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
+from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping, map_elements
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores.locations import resolve_uri
@@ -64,7 +64,7 @@ class DeltaLog(TableLog):
         schema = json.loads(state.metadata.schema_string)
         self.version, self.partition_keys = str(state.version), state.metadata.partition_columns or []
         mode = (state.metadata.configuration or {}).get("delta.columnMapping.mode") or "none"
-        columns = list(_map_columns(schema, mode.lower()))
+        columns = list(_map_columns(schema, mode.lower(), self.partition_keys))
         self._root, self._mapping = root, encode_column_mapping(columns)
         stored_names = {column.name: column.stored_names[0] for column in columns}
         self._stored_keys = {key: stored_names.get(key, key) for key in self.partition_keys}
@@ -159,7 +159,7 @@ def _decode_z85(text: str) -> bytes:
     return base64.b85decode(text.translate(_Z85_TO_BASE85))
 
 
-def _map_columns(data_type: Any, mode: str) -> Iterator[MappedColumn]:
+def _map_columns(data_type: Any, mode: str, partition_keys: Collection[str] = ()) -> Iterator[MappedColumn]:
     """Only the mode `id` matches by field id. In `none`, the schema still decides which columns belong to the table."""
     if isinstance(data_type, dict) and "sqlType" in data_type:
         data_type, mode = data_type["sqlType"], "none"  # The fields of Spark's user-defined types are not mapped.
@@ -170,7 +170,16 @@ def _map_columns(data_type: Any, mode: str) -> Iterator[MappedColumn]:
         earlier_types = [change.get("fromType") for change in type_changes]
         is_promoted_float = field["type"] == "double" and "float" in earlier_types
         children = tuple(_map_columns(field["type"], mode))
-        yield MappedColumn(field["name"], field_id, (stored_name,), children, is_promoted_float)
+        elements = _map_elements(field["type"], mode)
+        is_decimal_key = field["name"] in partition_keys and field["type"].startswith("decimal(")
+        scale = int(field["type"].rstrip(")").partition(",")[2] or 0) if is_decimal_key else 0
+        yield MappedColumn(field["name"], field_id, (stored_name,), children, is_promoted_float, elements, scale)
+
+
+def _map_elements(data_type: Any, mode: str) -> tuple[MappedColumn, ...]:
+    keys = ("elementType", "keyType", "valueType") if isinstance(data_type, dict) else ()
+    types = (data_type[key] for key in keys if key in data_type)
+    return map_elements(*((tuple(_map_columns(item, mode)), _map_elements(item, mode)) for item in types))
 
 
 def _identify_file(path: str, deletion_vector: dict[str, Any] | None) -> str:

@@ -24,7 +24,7 @@ from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionS
 from detnewton.datasets.table_logs.iceberg_io import StoreFileIO
 from detnewton.errors import InputError
 from detnewton.formats.splits import PartitionValue
-from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
+from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping, map_elements
 from detnewton.readers.deleted_rows import encode_deleted_rows
 from detnewton.readers.stores.data_file import FileStore
 from detnewton.readers.stores.locations import resolve_uri
@@ -265,4 +265,12 @@ def _map_columns(parent: Any, name_mapping: Any, float_ids: set[int]) -> Iterato
         names, child_mapping = mapped_fields.get(field.field_id, ((), ()))
         children = tuple(_map_columns(field.field_type, child_mapping, float_ids))
         is_promoted_float = field.field_id in float_ids and isinstance(field.field_type, DoubleType)
-        yield MappedColumn(field.name, field.field_id, names, children, is_promoted_float)
+        elements = _map_elements(field.field_type, child_mapping)
+        yield MappedColumn(field.name, field.field_id, names, children, is_promoted_float, elements)
+
+
+def _map_elements(parent: Any, name_mapping: Any) -> tuple[MappedColumn, ...]:
+    mappings = {item.field_id: item.fields for item in name_mapping}
+    fields = (getattr(parent, name) for name in ("element_field", "key_field", "value_field") if hasattr(parent, name))
+    pairs = ((field.field_type, mappings.get(field.field_id, ())) for field in fields)
+    return map_elements(*((tuple(_map_columns(*pair, set())), _map_elements(*pair)) for pair in pairs))

@@ -47,7 +47,15 @@ _UNLISTED_SPACING = (
 
 def matches_numbers(term: CategoryTerm) -> bool:
     """Return whether 07 and 7 are one category, unless the model has both."""
-    return term.encoder.matches_values and term.column.category_type is not CategoryType.TEXT
+    return term.encoder.matches_values and term.column.category_type in (
+        None,
+        CategoryType.INTEGER,
+        CategoryType.BOOLEAN,
+    )
+
+
+def ignores_padding(term: CategoryTerm) -> bool:
+    return term.encoder.matches_values and term.column.category_type is not CategoryType.BINARY
 
 
 def build_lookup_table(term: CategoryTerm) -> dict[str, float]:

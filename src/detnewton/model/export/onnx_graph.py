@@ -17,8 +17,13 @@ from onnx.reference import ReferenceEvaluator
 from onnx.reference.op_run import OpRun
 
 from detnewton.model import Model
-from detnewton.model.categories import PADDING_CHARACTERS
-from detnewton.model.export.lookup_table import build_lookup_table, build_unlisted_pattern
+from detnewton.model.categories import EXACT_INTEGER_LIMITS, PADDING_CHARACTERS
+from detnewton.model.export.lookup_table import (
+    build_lookup_table,
+    build_unlisted_pattern,
+    ignores_padding,
+    matches_numbers,
+)
 from detnewton.model.export.verification import verify_scores
 from detnewton.model.terms import CategoryTerm, NumericTerm
 
@@ -26,6 +31,8 @@ _OPSET_VERSION = 13
 _REGEX_OPSET_VERSION = 20
 _ML_DOMAIN = "ai.onnx.ml"
 _ML_OPSET_VERSION = 2
+_SHORT_SCIENTIFIC_NUMBER = r"[+-]?[0-9]{1,7}(?:\.[0-9]{1,8}0*[eE][+-]?|[eE][+-])0?[0-9]{1,2}"
+"""With at most 15 significant digits, its float64 is an integer only if the number is."""
 
 
 class RegexFullMatch(OpRun):
@@ -82,11 +89,26 @@ def _add_space_removal(builder: _GraphBuilder, cells: str) -> str:
     return builder.add_node("Slice", trimmed, *(builder.add_constant([bound], np.int64) for bound in (0, -1)))
 
 
+def _add_exponent_removal(builder: _GraphBuilder, cells: str) -> str:
+    """Return `cells` with the digits of each integer that has an exponent and is exact in float32."""
+    has_exponent = builder.add_node("RegexFullMatch", cells, pattern=_SHORT_SCIENTIFIC_NUMBER)
+    texts = builder.add_node("Where", has_exponent, cells, builder.add_constant("0.5", object))
+    numbers = builder.add_node("Cast", texts, to=TensorProto.DOUBLE)
+    limit = builder.add_constant(EXACT_INTEGER_LIMITS[np.float32])
+    is_small = builder.add_node("Less", builder.add_node("Abs", numbers), limit)
+    small_numbers = builder.add_node("Where", is_small, numbers, builder.add_constant(0.5))
+    is_integer = builder.add_node("Equal", small_numbers, builder.add_node("Floor", small_numbers))
+    integers = builder.add_node("Cast", small_numbers, to=TensorProto.INT64)
+    return builder.add_node("Where", is_integer, builder.add_node("Cast", integers, to=TensorProto.STRING), cells)
+
+
 def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -> str:
     table = build_lookup_table(term) or {"": term.other_coefficient}  # LabelEncoder needs a key.
     cells = builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1)
-    if term.encoder.matches_values:
+    if ignores_padding(term):
         cells = _add_space_removal(builder, cells)
+    if term.column.category_type and matches_numbers(term):
+        cells = _add_exponent_removal(builder, cells)
     indices = builder.add_node(
         "LabelEncoder",
         cells,
@@ -96,7 +118,7 @@ def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -
         default_int64=len(table),
     )
     margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
-    if not term.encoder.matches_values:
+    if not ignores_padding(term):
         return margins
     padding = "".join(rf"\x{{{ord(character):x}}}" for character in PADDING_CHARACTERS)
     pattern = f"{build_unlisted_pattern(term)}|(?s:[{padding}].*|.*[{padding}])"
@@ -139,6 +161,8 @@ def _build_graph(model: Model) -> onnx.ModelProto:
     if categorical_names:
         opsets.append(helper.make_opsetid(_ML_DOMAIN, _ML_OPSET_VERSION))
         properties["categorical_columns"] = json.dumps(categorical_names)
+    if any(term.column.category_type for term in scorer.category_terms):
+        properties["float_limits"] = json.dumps({key.__name__: limit for key, limit in EXACT_INTEGER_LIMITS.items()})
     ir_version = helper.find_min_ir_version_for(opsets)
     exported = helper.make_model(
         graph, producer_name="detnewton", model_version=model.version, ir_version=ir_version, opset_imports=opsets

@@ -9,13 +9,21 @@ import numpy as np
 from sklearn.compose import ColumnTransformer
 from sklearn.decomposition import TruncatedSVD
 from sklearn.feature_extraction.text import CountVectorizer
+from sklearn.feature_selection import VarianceThreshold
 from sklearn.impute import KNNImputer, MissingIndicator
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import Pipeline, make_pipeline, make_union
 from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder, StandardScaler
 
 from detnewton.model import Model
-from detnewton.model.export.lookup_table import build_lookup_table, build_unlisted_pattern, matches_numbers
+from detnewton.model.categories import EXACT_INTEGER_LIMITS
+from detnewton.model.encoding import CategoryType
+from detnewton.model.export.lookup_table import (
+    build_lookup_table,
+    build_unlisted_pattern,
+    ignores_padding,
+    matches_numbers,
+)
 from detnewton.model.export.verification import verify_scores
 from detnewton.model.terms import CategoryTerm
 
@@ -25,10 +33,26 @@ _START, _END = r"(?s)\A[\s\0]*+", r"[\s\0]*\Z"
 _EXACT_TOKEN = r"(?s)\A.*"
 _TEXT_TOKEN = rf"{_START}((?:0|-?[1-9][0-9]*)(?=\.0+{_END})|.*[^\s\0]|)"
 """A cell without its padding, and an integer without a fraction of zeros."""
+_EXACT_TEXT_TOKEN = rf"{_START}(.*[^\s\0]|)"
 _NUMBER_TOKEN = (
     rf"{_START}(?:\+?0*(?=[0-9]+(?:\.[0-9]+)?{_END}))?(-?[0-9]+(?:\.[0-9]*[1-9](?=0+{_END})|(?=\.0+{_END}))|.*[^\s\0]|)"
 )
 """Also a number without its plus sign and redundant zeros."""
+
+
+def _build_rounded_pattern(float_type: type[np.floating]) -> str:
+    """Return the pattern of the `repr` of a `float_type` whose magnitude is at least its `EXACT_INTEGER_LIMITS`."""
+    length = len(digits := str(EXACT_INTEGER_LIMITS[float_type]))
+    prefixes = [
+        *(f"{digits[:index]}[{int(digit) + 1}-9]" for index, digit in enumerate(digits) if digit != "9"),
+        digits,
+    ]
+    leading_digits = "|".join(re.sub("^([0-9])", r"\1\\.?", prefix) for prefix in prefixes)
+    same_length = rf"(?=[0-9]{{{length}}}\.|[0-9.]+e\+0{length - 1})(?:{leading_digits})"
+    return rf"{float_type.__name__}\(-?(?:{same_length}|[0-9]{{{length + 1}}}|[0-9.]+e\+(?:0[{length}-9]|[1-9]))"
+
+
+_ROUNDED_TOKEN = rf"\A\[np\.(?:{_build_rounded_pattern(np.float16)}|{_build_rounded_pattern(np.float32)})()"
 
 
 def convert_to_estimator(model: Model) -> LogisticRegression | Pipeline:
@@ -81,7 +105,8 @@ def _build_pipeline(model: Model) -> Pipeline:
         # Fitting would reset the real steps. The placeholder's output has a zero, which makes the result sparse.
         transformers.append((f"categories{index}", make_pipeline(OneHotEncoder(categories=[["0", "1"]])), [term.name]))
         coefficients += [coefficient - term.other_coefficient for coefficient in table.values()]
-        coefficients += [0.0, *_compute_null_corrections(term).values(), math.nan]
+        coefficients += [0.0, *_compute_null_corrections(term).values()]
+        coefficients += [math.nan] * (2 if term.column.category_type else 1)
     # In a sparse product, the NaN coefficient of a refused cell affects only its own rows.
     transformer = ColumnTransformer(transformers, sparse_threshold=1.0)
     placeholders = np.full((1, len(category_terms)), "0", object)
@@ -101,7 +126,8 @@ def _build_vocabulary(term: CategoryTerm) -> tuple[str, dict[str, float]]:
     for text in "", *(term.column.categories or ()), *term.column.aliases:
         for cell in text.encode(), _ESCAPED_BYTE.sub(lambda match: bytes([int(match[1], 16)]), text.encode()):
             table.setdefault(str(cell), term.find_coefficient(cell))
-    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [_TEXT_TOKEN] * term.encoder.matches_values:
+    text_token = _EXACT_TEXT_TOKEN if term.column.category_type is CategoryType.EXACT_TEXT else _TEXT_TOKEN
+    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [text_token] * ignores_padding(term):
         tokens = {text: re.findall(pattern, text)[0] for text in table}
         merged = {tokens[text]: coefficient for text, coefficient in table.items()}
         if np.array_equal([merged[tokens[text]] for text in table], list(table.values()), equal_nan=True):
@@ -118,12 +144,12 @@ def _compute_null_corrections(term: CategoryTerm) -> dict[float | None, float]:
 def _build_category_pipeline(term: CategoryTerm, token_pattern: str, table: dict[str, float]) -> Pipeline:
     """Return a fitted pipeline of indicators.
 
-    They are of each key of `table`, of `build_unlisted_pattern`, of each null with a correction, and of a cell that
-    matches that pattern but no key.
+    They are of each key of `table`, of `build_unlisted_pattern`, of each null with a correction, of a float that
+    may be a rounded integer if the column has a type, and of a cell that matches that pattern but no key.
     """
     import pandas as pd
 
-    unlisted_pattern = rf"{_START}(?:{build_unlisted_pattern(term)}){_END}()" if term.encoder.matches_values else "(?!)"
+    unlisted_pattern = rf"{_START}(?:{build_unlisted_pattern(term)}){_END}()" if ignores_padding(term) else "(?!)"
     vectorizers = {
         "lookup": CountVectorizer(lowercase=False, token_pattern=token_pattern, vocabulary=list(table)),
         "unlisted": CountVectorizer(lowercase=False, token_pattern=unlisted_pattern, vocabulary=[""]),
@@ -132,14 +158,33 @@ def _build_category_pipeline(term: CategoryTerm, token_pattern: str, table: dict
     if nulls := list(_compute_null_corrections(term)):
         encoder = OneHotEncoder(categories=[nulls], handle_unknown="ignore")
         parts.append(("nulls", make_pipeline(FunctionTransformer(np.object_), encoder), [term.name]))
+    if term.column.category_type:
+        parts.append(("rounded", make_pipeline(OneHotEncoder()), [term.name]))
     transformer = ColumnTransformer(parts, sparse_threshold=1.0).fit(pd.DataFrame({term.name: ["0"]}, dtype=object))
+    if term.column.category_type:
+        transformer.named_transformers_["rounded"].steps = _build_rounded_pipeline(term.name).steps
     for name, vectorizer in vectorizers.items():
         fitted = transformer.named_transformers_[name]
         vectorizer.token_pattern = vectorizer.vocabulary = fitted.vocabulary = None  # Otherwise they are saved again.
         fitted.decode = str  # The method of this name refuses every cell that is not text.
     difference = TruncatedSVD(1)
-    difference.components_ = np.array([[*[-1.0] * len(table), 1.0, *[0.0] * len(nulls)]])
+    difference.components_ = np.array(
+        [[*[-1.0] * len(table), 1.0, *[0.0] * (len(nulls) + bool(term.column.category_type))]]
+    )
     return make_pipeline(transformer, make_union(FunctionTransformer(), make_pipeline(difference, Binarizer())))
+
+
+def _build_rounded_pipeline(name: str) -> Pipeline:
+    """Return a fitted pipeline with one indicator, of a float16 or float32 that may be a rounded integer.
+
+    A series yields Python floats. The selector returns an array instead, whose rows show their type as lists.
+    """
+    import pandas as pd
+
+    selector = VarianceThreshold().fit(pd.DataFrame({name: [0.0, 1.0]}))
+    vectorizer = CountVectorizer(preprocessor=str, token_pattern=_ROUNDED_TOKEN, vocabulary=[""]).fit([""])
+    vectorizer.decode = list
+    return make_pipeline(selector, vectorizer)
 
 
 def _build_frame(model: Model, numbers: np.ndarray, categories: np.ndarray) -> Any:

@@ -12,7 +12,7 @@ import numpy as np
 
 from detnewton.errors import CellError
 from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, format_cell
-from detnewton.model.encoder import restore_float_type
+from detnewton.model.encoder import check_trailing_bytes, restore_float_type
 from detnewton.model.id_types import IdType
 from detnewton.model.ids.identities import IDENTITY_RULES, IdentityRule
 from detnewton.model.ids.keys import hash_integers, hash_texts
@@ -109,12 +109,8 @@ def _convert_array(id_type: IdType | None, values: np.ndarray) -> IdCells:
         )
     if values.ndim != 1 or values.dtype.kind in "mMV":
         raise TypeError(f"got an array of type {values.dtype} and shape {values.shape}")
-    if (
-        values.dtype.kind == "S"
-        and id_type in (IdType.BINARY, IdType.UUID)
-        and (np.char.str_len(values) < values.itemsize).any()
-    ):
-        raise TypeError(f"an array of type {values.dtype} drops the trailing NUL bytes of binary ids; use type object")
+    if id_type in (IdType.BINARY, IdType.UUID):
+        check_trailing_bytes(values)
     if values.dtype.kind not in "iuf":
         return _convert_objects(id_type, values.tolist())
     return convert_numbers(np.asarray(values), None if type(values) is np.ndarray else ~np.ma.getmaskarray(values))

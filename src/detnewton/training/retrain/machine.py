@@ -24,7 +24,7 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
-from detnewton.model.encoding import Encoding, has_typed_keys
+from detnewton.model.encoding import Encoding
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.objective.id_fields import assign_id_types, plan_encoding
 from detnewton.optimizer.methods import get_method
@@ -164,7 +164,7 @@ class RetrainMachine:
         encodings = (
             item.encoding for item in (start.published_model, self._parent and self._parent.checkpoint) if item
         )
-        self.members.has_typed_keys = any(has_typed_keys(item.id_fields or ()) for item in encodings if item)
+        self.members.has_typed_keys = any(item.has_typed_keys for item in encodings if item)
         self._copies = self.members.copies
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
@@ -342,10 +342,14 @@ class RetrainMachine:
             if not profiles.change_splits(is_included, now):
                 self._broadcast_profile_request(profiles)
         elif profiles.may_close(assessment, self._timing, now):
+            if profiles.has_new_columns():
+                self._plan_splits(now)
+                return
             model = self._start.published_model or self._start.initial_model
             previous = self._parent.checkpoint if self._parent else model
-            encoding = profiles.build_encoding(previous.encoding if previous else None)
-            encoding = assign_id_types(encoding, self._find_stored_id_columns())
+            id_columns = self._find_stored_id_columns()
+            encoding = profiles.build_encoding(previous.encoding if previous else None, id_columns is not None)
+            encoding = assign_id_types(encoding, id_columns)
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
             profiles.record_late_files(self._late_files)
@@ -445,7 +449,7 @@ class RetrainMachine:
         return table, checkpoint.layout_id
 
     def _find_stored_id_columns(self) -> list[StoredIdColumn] | None:
-        """Return None while nodes of release 0.5.0 take part, so that all nodes compute that release's keys."""
+        """Return None while nodes of release 0.5.0 take part, so that all nodes use that release's types."""
         window, workers = self._start.window, self.members.workers.values()
         has_old_worker = any(worker.is_connected and ignores_id_types(worker) for worker in workers)
         if (has_old_worker or not window.supports_id_types) and not self.members.has_typed_keys:
@@ -458,7 +462,7 @@ class RetrainMachine:
         start, settings = self._start, self._start.spec.settings
         if encoding and encoding.id_fields and (conflict := settings.describe_id_conflict()):
             raise InputError(conflict)
-        self.members.has_typed_keys |= has_typed_keys(encoding.id_fields or () if encoding else ())
+        self.members.has_typed_keys |= bool(encoding and encoding.has_typed_keys)
         reference_blob = start.previous_reference_blob or start.reference_blob
         previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)

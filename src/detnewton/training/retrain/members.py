@@ -52,7 +52,7 @@ class Members:
         """An event may allow the next step at once."""
         self.has_started = False
         self.has_typed_keys = False
-        """The retrain or the model in service has id keys that a worker of release 0.5.0 cannot compute."""
+        """The retrain or the model in service has ids or categories that a worker of release 0.5.0 cannot compute."""
         self.memory_wait_seconds: dict[int, float] = {}
         """By round number: the total time for which the coverage has needed an absent worker's memory limit."""
         self._memory_check_time: float | None = None

@@ -11,6 +11,7 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import TimingSettings
 from detnewton.model.encoding import Encoding
 from detnewton.objective.buckets import assign_edges
+from detnewton.objective.column_patterns import merge_columns
 from detnewton.objective.id_fields import divide_columns
 from detnewton.objective.origins import assign_origins
 from detnewton.objective.profile import ProfileSum
@@ -74,7 +75,9 @@ class ProfileRound:
         now: float,
     ) -> None:
         """Open the request in `supervisor`. It stays open until `awaited_splits` are profiled or excluded."""
-        column_names, self._id_fields = divide_columns(column_names, supervisor.table.settings)
+        extra_columns = supervisor.table.tables[0].profile_sum.extra_columns
+        self._selected_names = merge_columns(column_names, [sorted(extra_columns)])
+        column_names, self._id_fields = divide_columns(self._selected_names, supervisor.table.settings)
         self.column_names = column_names
         self._supervisor = supervisor
         self._assignment = assignment
@@ -84,6 +87,7 @@ class ProfileRound:
         for item in self._table.tables:
             if item.profiled_columns != column_names:
                 item.profiled_columns, item.profiled_splits, item.profile_sum = column_names, set(), ProfileSum()
+        self._table.tables[0].profile_sum.extra_columns = extra_columns
         self._open_request(supervisor.is_included, now)
 
     def add_part(self, part: Part) -> None:
@@ -114,9 +118,14 @@ class ProfileRound:
         has_awaited = (assessment.statuses[self._awaited_splits] != SplitStatus.COVERED).any()
         return self._supervisor.may_close(assessment, is_awaited=bool(has_awaited), is_start=True, now=now)
 
-    def build_encoding(self, previous_encoding: Encoding | None) -> Encoding:
+    def has_new_columns(self) -> bool:
+        """Return whether a file of the newest snapshot has a column that this round lacks. The next one includes it."""
+        extra_columns = sorted(self._table.tables[0].profile_sum.extra_columns)
+        return merge_columns(self._selected_names, [extra_columns]) != self._selected_names
+
+    def build_encoding(self, previous_encoding: Encoding | None, allows_exact_types: bool) -> Encoding:
         total, allows_missing = self.sum_profiles(), self._table.settings.missing is not None
-        encoding = total.build_encoding(self.column_names, allows_missing=allows_missing)
+        encoding = total.build_encoding(self.column_names, allows_missing, allows_exact_types)
         if id_fields := assign_edges(self._id_fields, total.sample_sum.samples, previous_encoding):
             encoding = replace(encoding, id_fields=id_fields)
         return assign_origins(encoding, total.sketches, previous_encoding)

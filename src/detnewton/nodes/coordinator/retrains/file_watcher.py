@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
 from detnewton.formats.splits import FileEntry, Split, SplitSize
-from detnewton.loading.feature_names import find_feature_names, select_schema_files
+from detnewton.loading.feature_names import add_older_id_columns, find_feature_names, select_schema_files
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.nodes.coordinator.inputs.listing import (
     SLOW_LISTING_SECONDS,
@@ -219,7 +220,17 @@ class FileWatcher:
         def read_feature_names() -> tuple[list[str], list[str], list[StoredIdColumn]]:
             selected = select_schema_files(entries, lambda entry: entry.byte_count, spec.settings)
             files = [data_listing.locate_file(self._location, spec.snapshot, entry) for entry in selected]
-            return find_feature_names(files, spec.settings.get_data_settings())
+            names, unselected_names, id_columns = find_feature_names(
+                files, settings := spec.settings.get_data_settings()
+            )
+            older_files = [
+                data_listing.locate_file(
+                    self._location, item.catalog.snapshot, max(item.files.entries, key=attrgetter("byte_count"))
+                )
+                for item in listing.snapshots[1:]
+                if id_columns and item.files.entries
+            ]
+            return names, unselected_names, add_older_id_columns(id_columns, older_files, settings)
 
         def measure_row_group() -> int:
             splittable = (entry for entry in entries if entry.is_splittable)

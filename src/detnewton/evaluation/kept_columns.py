@@ -1,0 +1,115 @@
+"""The input columns that `predict --keep` copies to its output."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+
+from detnewton.datasets.snapshots import DataFile
+from detnewton.errors import InputError
+from detnewton.evaluation.absent_columns import add_null_columns
+from detnewton.formats.settings import CsvDialect
+from detnewton.model import Model
+from detnewton.readers.column_mapping import MappedColumn, decode_leaf_columns, map_nested_structs
+from detnewton.readers.errors import translate_read_errors
+from detnewton.readers.tables import RowSpan, TableFile, open_table
+
+_WRITABLE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+
+
+class KeptColumns:
+    def __init__(self, model: Model, files: list[DataFile], dialect: CsvDialect, names: list[str]) -> None:
+        self._files, self._dialect, self._names = files, dialect, names
+        self._allows_missing = bool(model.encoding and model.encoding.allows_missing)
+        self._optional_names: set[str] = set()
+
+    def add_absent_columns(self, file: DataFile, table: TableFile) -> TableFile:
+        """Add as nulls the columns that only other files have, in a table or if the model allows missing cells."""
+        if not (self._allows_missing or _get_leaf_columns(file)):
+            return table
+        absent_names = [name for name in self._names if not _count_columns(table, name)]
+        self._optional_names |= {
+            name for name in set(absent_names) - self._optional_names if next(self._read_types(name), None) is not None
+        }
+        return add_null_columns(table, [name for name in absent_names if name in self._optional_names])
+
+    def list_fields(self, file: DataFile, table: TableFile, *, is_final: bool) -> list[pa.Field]:
+        """Return the columns with their types in `file`.
+
+        If `is_final`, these become the output's types, so the other files complete that of nulls or a table's structs.
+        """
+        fields = []
+        for name in self._names:
+            if (count := _count_columns(table, name)) != 1:
+                raise InputError(f"column {name!r} to keep occurs {count} times, expected once")
+            data_type = _find_type(file, table, name)
+            if is_final and pa.types.is_null(data_type):
+                data_type = next((item for item in self._read_types(name) if not pa.types.is_null(item)), data_type)
+            if is_final and pa.types.is_nested(data_type) and _get_leaf_columns(file):
+                schemas = [pa.schema([(name, item)]) for item in dict.fromkeys([data_type, *self._read_types(name)])]
+                with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_column` then names the file.
+                    data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
+            fields.append(pa.field(name, data_type))
+        return fields
+
+    def _read_types(self, name: str) -> Iterator[pa.DataType]:
+        for file in self._files:
+            with translate_read_errors(f"file {file.path}"):
+                table = open_table(file, self._dialect, input_names=[name])
+            if _count_columns(table, name) == 1:
+                yield _find_type(file, table, name)
+
+
+def _count_columns(table: TableFile, name: str) -> int:
+    return [*table.schema.names, *table.vector_types, *table.struct_types].count(table.resolve_name(name))
+
+
+_decode_leaf_columns = lru_cache(maxsize=4)(decode_leaf_columns)
+
+
+def _get_leaf_columns(file: DataFile) -> dict[str, MappedColumn]:
+    """Return none unless `file` belongs to a table."""
+    return _decode_leaf_columns(file.metadata.column_mapping) if file.metadata and file.metadata.column_mapping else {}
+
+
+def _map_column(file: DataFile, name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
+    if not (pa.types.is_nested(column.type) and (leaves := _get_leaf_columns(file))):
+        return column
+    return pa.chunked_array([map_nested_structs(chunk, name, leaves) for chunk in column.chunks])
+
+
+def _find_type(file: DataFile, table: TableFile, name: str) -> pa.DataType:
+    name = table.resolve_name(name)
+    data_type = (table.vector_types | table.struct_types).get(name) or table.schema.field(name).type
+    data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+    return _map_column(file, name, pa.chunked_array([pa.nulls(0, _WRITABLE_TYPES.get(data_type, data_type))])).type
+
+
+def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
+    if pa.types.is_floating(column.type):
+        return np.array_equal(column.to_numpy(), other.to_numpy(), equal_nan=True)
+    return bool(column.equals(other))
+
+
+def read_kept_column(file: DataFile, table: TableFile, span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
+    """`field` is from `list_fields` of the first file with rows. Its type must hold the cells unchanged."""
+    (column,) = span.read_columns([field.name])
+    try:
+        if pa.types.is_dictionary(column.type):
+            # Arrow cannot decode a dictionary of views directly.
+            value_type = _WRITABLE_TYPES.get(column.type.value_type, column.type.value_type)
+            chunks = [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in column.chunks]
+            column = pa.chunked_array(chunks, value_type)
+        column.validate(full=True)
+        column = _map_column(file, table.resolve_name(field.name), column)
+        kept = column.cast(field.type)
+        if kept.type == column.type or kept.null_count == len(kept) or _has_same_values(column, kept.cast(column.type)):
+            return kept
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        raise InputError(f"column {field.name!r} cannot be kept with type {field.type}: {error}") from error
+    raise InputError(
+        f"column {field.name!r} cannot be kept: it has type {column.type}, and the first file's type {field.type} "
+        "would change its cells; score the files separately"
+    )

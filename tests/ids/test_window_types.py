@@ -1,0 +1,35 @@
+"""A window whose snapshots store a column of ids in different types has one id for each value."""
+
+import uuid
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from tests.datasets.rows import encode_table, train_model, write_files
+
+UUIDS = [uuid.UUID(int=value << 100) for value in (0xABC, 0xDEF)]
+
+
+@pytest.mark.parametrize(
+    ("older", "newest"),
+    [
+        (pa.array([True, False]), pa.array([1, 0])),
+        (pa.array([value.bytes for value in UUIDS], pa.binary(16)), pa.array([value.hex.upper() for value in UUIDS])),
+        (pa.array([b"\x01\x00", b"\x00\x01"]), pa.array(["\x01\x00", "\x00\x01"])),
+    ],
+    ids=["boolean", "uuid", "binary"],
+)
+def test_type_of_an_older_snapshot_applies_to_the_window(tmp_path, older, newest):
+    for hour, cells in enumerate([older, newest]):
+        generator = np.random.default_rng(hour)
+        indices, values = generator.integers(2, size=2000), generator.normal(size=2000)
+        rows = pa.table(
+            {"x": values, "ad": cells.take(indices), "label": generator.logistic(size=2000) < values + indices}
+        )
+        write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(rows), "_SUCCESS": b""})
+    model = train_model(tmp_path, tmp_path / "hour-1", "--window", 2, "--ids", "ad")
+    assert (model.row_count, len(model.get_id_arrays()["ad"][0])) == (4000, 2)
+    margins = [model.compute_margins(pa.table({"x": [0.0, 0.0], "ad": cells})) for cells in (older, newest)]
+    np.testing.assert_array_equal(*margins)
+    assert margins[0][1] - margins[0][0] > 0.5
