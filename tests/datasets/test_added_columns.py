@@ -92,3 +92,18 @@ def test_first_window_keeps_the_hours_that_precede_a_column(
         write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(table), "_SUCCESS": b""})
     model = train_model(tmp_path, tmp_path / "hour-3", "--window", 4, "--missing", "indicator", *role_options)
     assert model.row_count == 3000 * expected_hour_count
+
+
+@pytest.mark.parametrize("options", [["--ids", "ad,site"], ["--ids", "ad", "--exclude", "site"]])
+def test_cross_has_no_id_in_a_file_that_lacks_one_of_its_columns(tmp_path, options):
+    indices = np.arange(600)
+    rows = pa.table({"a": np.sin(indices), "ad": indices % 5, "site": indices % 3, "label": indices % 7 < 3})
+    contents = {"0.parquet": encode_table(rows.drop_columns("site")), "1.parquet": encode_table(rows)}
+    hour = write_files(tmp_path / "hour", contents)
+    model = train_model(tmp_path, hour, "--missing", "indicator", "--cross", "ad:site", *options)
+    assert (model.row_count, len(model.get_id_arrays()["ad:site"][0])) == (1200, 15)
+
+
+def test_cross_of_a_column_that_no_file_has_is_refused(tmp_path):
+    with pytest.raises(InputError, match="column 'd' is missing"):
+        find_names(tmp_path, 5, 4, missing="indicator", cross=("a:d",))

@@ -1,5 +1,7 @@
 """Cells that their writer distinguished stay distinct, and one value in several writers' notations stays one."""
 
+import enum
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -143,3 +145,13 @@ def test_gate_has_a_segment_for_each_binary_value(tmp_path):
     (span,) = open_table(find_files(str(tmp_path))[0], DataSettings()).read_spans(["code"])
     column = join_segment_parts(list(read_segment_parts(span, "code")))
     assert np.bincount(column.codes).tolist() == [100] * 3
+
+
+def test_member_of_an_integer_enumeration_is_its_value(tmp_path):
+    placement = enum.Enum("Placement", {"BANNER": 1, "VIDEO": 2, "NATIVE": 3}, type=int)
+    pq.write_table(build_rows([1, 2, 3]), tmp_path / "rows.parquet")
+    untyped = Encoding(columns=(InputColumn("code", ("1", "2")),), matches_values=True)
+    models = [train_model(tmp_path, **{setting: ("code",)}) for setting in ("categorical", "ids")]
+    for model in *models, build_encoded_model(untyped):
+        margins = [model.compute_margins({"code": cells, "x": [0] * 3}) for cells in (list(placement), [1, 2, 3])]
+        np.testing.assert_array_equal(*margins)

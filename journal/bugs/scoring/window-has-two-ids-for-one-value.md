@@ -1,6 +1,6 @@
 # A window had two ids for one value if its snapshots differed in the column's type
 
-- **Found by:** a model that read the code of id types; another reproduced it.
+- **Found by:** a model that read the code of id types; one that wrote none of the code reproduced it, testing clients and connectors.
 - **Symptom:** With a boolean column in the older hour and integers in the newest, `true` and `1` were two ids. So were a UUID and its upper-case text. Older binary ids were merged as text.
 - **Cause:** The `id_type` came from the newest snapshot alone.
 - **Fix:** The schema of the largest file of each older snapshot counts too.

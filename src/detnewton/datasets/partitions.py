@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from decimal import Decimal
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 from urllib.parse import unquote
 
 import pyarrow as pa
@@ -25,19 +25,24 @@ _MAX_DECIMAL_PRECISION = 38
 _TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
 
 
-def parse_partition_values(path: str) -> dict[str, PartitionValue]:
+def parse_partition_values(
+    path: str, null_texts: Collection[str] = ("", NULL_PARTITION_VALUE)
+) -> dict[str, PartitionValue]:
     """Return the text of each directory `KEY=VALUE` of a file's `path`. The deepest of equal keys applies."""
     parts = (component.partition("=") for component in path.split("/")[:-1])
     return {
-        unquote(key): None if value in ("", NULL_PARTITION_VALUE) else unquote(value)
+        unquote(key): None if value in null_texts else unquote(value)
         for key, separator, value in parts
         if key and separator
     }
 
 
 def parse_path_metadata(path: str, stored_names: Collection[str] = ()) -> FileMetadata:
-    """Omit the keys among the folded `stored_names`, because a stored column overrides a directory's key."""
-    values = parse_partition_values(path).items()
+    """Omit the keys among the folded `stored_names`, because a stored column overrides a directory's key.
+
+    Arrow and DuckDB write an empty text as `KEY=`.
+    """
+    values = parse_partition_values(path, [NULL_PARTITION_VALUE]).items()
     return FileMetadata(tuple(item for item in values if fold_name(item[0]) not in stored_names))
 
 
@@ -70,7 +75,6 @@ def create_partition_filter(settings: DataSettings) -> PartitionFilter | None:
     return can_match_values
 
 
-@lru_cache(maxsize=16)
 def _find_decimal_scales(column_mapping: bytes) -> dict[str, int]:
     columns = decode_leaf_columns(column_mapping) if column_mapping else {}
     return {name: column.decimal_scale for name, column in columns.items() if column.decimal_scale}

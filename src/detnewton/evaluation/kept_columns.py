@@ -1,8 +1,7 @@
 """The input columns that `predict --keep` copies to its output."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -12,11 +11,10 @@ from detnewton.errors import InputError
 from detnewton.evaluation.absent_columns import add_null_columns
 from detnewton.formats.settings import CsvDialect
 from detnewton.model import Model
+from detnewton.model.arrow_arrays import replace_view_types
 from detnewton.readers.column_mapping import MappedColumn, decode_leaf_columns, map_nested_structs
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.tables import RowSpan, TableFile, open_table
-
-_WRITABLE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 
 
 class KeptColumns:
@@ -66,12 +64,9 @@ def _count_columns(table: TableFile, name: str) -> int:
     return [*table.schema.names, *table.vector_types, *table.struct_types].count(table.resolve_name(name))
 
 
-_decode_leaf_columns = lru_cache(maxsize=4)(decode_leaf_columns)
-
-
-def _get_leaf_columns(file: DataFile) -> dict[str, MappedColumn]:
+def _get_leaf_columns(file: DataFile) -> Mapping[str, MappedColumn]:
     """Return none unless `file` belongs to a table."""
-    return _decode_leaf_columns(file.metadata.column_mapping) if file.metadata and file.metadata.column_mapping else {}
+    return decode_leaf_columns(file.metadata.column_mapping) if file.metadata and file.metadata.column_mapping else {}
 
 
 def _map_column(file: DataFile, name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -84,7 +79,7 @@ def _find_type(file: DataFile, table: TableFile, name: str) -> pa.DataType:
     name = table.resolve_name(name)
     data_type = (table.vector_types | table.struct_types).get(name) or table.schema.field(name).type
     data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
-    return _map_column(file, name, pa.chunked_array([pa.nulls(0, _WRITABLE_TYPES.get(data_type, data_type))])).type
+    return _map_column(file, name, pa.chunked_array([pa.nulls(0, replace_view_types(data_type))])).type
 
 
 def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
@@ -99,7 +94,7 @@ def read_kept_column(file: DataFile, table: TableFile, span: RowSpan, field: pa.
     try:
         if pa.types.is_dictionary(column.type):
             # Arrow cannot decode a dictionary of views directly.
-            value_type = _WRITABLE_TYPES.get(column.type.value_type, column.type.value_type)
+            value_type = replace_view_types(column.type.value_type)
             chunks = [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in column.chunks]
             column = pa.chunked_array(chunks, value_type)
         column.validate(full=True)

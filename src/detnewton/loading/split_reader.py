@@ -625,8 +625,7 @@ def _plan_columns(
             check_columns(table, [], [name])
             segment_names[name] = True
         check_columns(table, [], list(segment_names))
-        optional_names = {*features, *(field.name for field in id_fields)} if settings.missing else set()
-        check_id_columns(table, (column for column in id_columns if column.name not in optional_names))
+        check_id_columns(table, () if settings.missing else id_columns)
         file_settings, _ = narrow_settings(table, settings)
         dense_names, own_fields = divide_columns(select_features(table, file_settings), file_settings)
         extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]

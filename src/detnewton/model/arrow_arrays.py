@@ -9,6 +9,7 @@ import pyarrow as pa
 
 _BATCH_VALUE_COUNT = 2**14
 _BATCH_BYTES = 4 * 2**20
+_VIEW_REPLACEMENTS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
 NUMBER_DTYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """By the id of the Arrow type."""
 
@@ -44,12 +45,36 @@ def convert_to_arrow(values: np.ndarray) -> pa.Array:
     return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
 
 
+def replace_view_types(data_type: pa.DataType) -> pa.DataType:
+    """Return `data_type` with a large string or binary for each view, at any depth of lists, maps and structs."""
+
+    def replace_field(field: pa.Field) -> pa.Field:
+        return field.with_type(replace_view_types(field.type))
+
+    match data_type:
+        case pa.MapType():
+            return pa.map_(
+                replace_field(data_type.key_field), replace_field(data_type.item_field), data_type.keys_sorted
+            )
+        case pa.ListType() | pa.FixedSizeListType():
+            return pa.list_(replace_field(data_type.value_field), getattr(data_type, "list_size", -1))
+        case pa.LargeListType():
+            return pa.large_list(replace_field(data_type.value_field))
+        case pa.StructType():
+            return pa.struct(map(replace_field, data_type))
+    return _VIEW_REPLACEMENTS.get(data_type.id, data_type)
+
+
+def take_rows(column: pa.Array | pa.ChunkedArray, indices: pa.Array) -> Any:
+    """Return `column.take(indices)`, which has no kernel for views, with the type `replace_view_types`."""
+    data_type = replace_view_types(column.type)
+    return (column if data_type == column.type else column.cast(data_type)).take(indices)
+
+
 def mask_column(column: pa.ChunkedArray, is_kept: np.ndarray) -> pa.ChunkedArray:
     """Return `column` with a null wherever `is_kept` is False."""
-    if column.type in (pa.string_view(), pa.binary_view()):  # `take` has no kernel for them.
-        column = column.cast(pa.large_string() if column.type == pa.string_view() else pa.large_binary())
     buffers = np.packbits(is_kept, bitorder="little"), np.arange(len(column))
-    return column.take(pa.Array.from_buffers(pa.int64(), len(column), list(map(pa.py_buffer, buffers))))
+    return take_rows(column, pa.Array.from_buffers(pa.int64(), len(column), list(map(pa.py_buffer, buffers))))
 
 
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:

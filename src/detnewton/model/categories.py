@@ -46,8 +46,8 @@ def format_cell(cell: Any) -> str:
             return value.lower() if value in ("True", "TRUE", "False", "FALSE") else value
         case bytes():
             return format_cell(value.decode(errors="backslashreplace"))
-        case int():
-            return str(value).lower()
+        case int():  # The text of a subclass, such as an enumeration, need not be its digits.
+            return str(value).lower() if isinstance(value, bool) else str(int(value))
         case float() | Decimal() if value != value:
             return MISSING_CATEGORY
         case Decimal():

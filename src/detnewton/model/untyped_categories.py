@@ -131,7 +131,7 @@ def convert_to_category(value: Any) -> str:
         case bytes():
             return convert_to_category(value.decode(errors="backslashreplace"))
         case int():
-            return convert_to_category(str(value))
+            return convert_to_category(str(value if isinstance(value, bool) else int(value)))
         case float() | Decimal() if value != value:
             return MISSING_CATEGORY
         case float():

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
+from functools import lru_cache
 
 import msgspec
 import pyarrow as pa
@@ -68,7 +69,8 @@ def get_mapped_column(
     return pa.chunked_array([pa.StructArray.from_arrays(arrays, fields=fields, mask=is_null)])
 
 
-def decode_leaf_columns(mapping: bytes) -> dict[str, MappedColumn]:
+@lru_cache(maxsize=16)
+def decode_leaf_columns(mapping: bytes) -> Mapping[str, MappedColumn]:
     """Return the table's columns by name, with a struct as its fields."""
 
     def iterate_leaves(columns: Iterable[MappedColumn], prefix: str) -> Iterator[tuple[str, MappedColumn]]:

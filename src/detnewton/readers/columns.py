@@ -125,7 +125,7 @@ def narrow_settings(table: TableFile, settings: DataSettings) -> tuple[DataSetti
 
     The dictionary has, by setting and pattern, the error for the case that no file has a match.
     """
-    names, errors, changes = [*table.schema.names, *table.struct_types], {}, {}
+    names, errors, changes = [*table.schema.names, *table.struct_types], {}, dict[str, tuple[str, ...]]()
     for setting in ("exclude", "features", "categorical", "ids", "bucket") if settings.missing else ("exclude",):
         patterns = getattr(settings, setting) or ()
         for pattern in patterns:
@@ -134,6 +134,13 @@ def narrow_settings(table: TableFile, settings: DataSettings) -> tuple[DataSetti
             except InputError as error:
                 errors[setting, pattern] = InputError(f"file {table.path}: {error}")
                 changes[setting] = tuple(item for item in patterns if (setting, item) not in errors)
+    for item in settings.cross or () if settings.missing else ():
+        for name in item.split(":"):
+            if table.resolve_name(name) not in (*names, *table.vector_types):
+                errors["cross", name] = InputError(
+                    f"file {table.path}: column {name!r} is missing; {_describe_columns(table)}"
+                )
+                changes["cross"] = tuple(other for other in changes.get("cross", settings.cross or ()) if other != item)
     if changes.get("features") == ():  # That would select every column.
         del changes["features"]
     return replace(settings, **changes), errors

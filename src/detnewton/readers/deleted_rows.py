@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from detnewton.model.arrow_arrays import convert_to_arrow
+from detnewton.model.arrow_arrays import convert_to_arrow, take_rows
 from detnewton.readers.table_file import RowSpan, TableFile
 
 
@@ -25,7 +25,7 @@ def omit_deleted_rows(table: TableFile, content: bytes) -> TableFile:
 
     def read_columns(span: RowSpan, rows: np.ndarray, names: list[str]) -> Iterator[pa.ChunkedArray]:
         indexes = convert_to_arrow(np.delete(np.arange(span.row_count), rows - span.first_row))
-        return (column.take(indexes) for column in span.read_columns(names))
+        return (take_rows(column, indexes) for column in span.read_columns(names))
 
     def read_spans(rows: range, names: list[str]) -> Iterator[RowSpan]:
         assert table.select_rows is not None

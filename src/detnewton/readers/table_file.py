@@ -9,6 +9,7 @@ from functools import cached_property, partial
 import numpy as np
 import pyarrow as pa
 
+from detnewton.model.arrow_arrays import take_rows
 from detnewton.model.cell_text import fold_name
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.readers.file_context import TEXT_TYPES, FileContext
@@ -217,7 +218,7 @@ def _trim_dictionary(batch: pa.Array) -> pa.Array:
     if not isinstance(batch, pa.DictionaryArray) or len(batch.dictionary) <= len(batch):
         return batch
     used = batch.indices.dictionary_encode()
-    return pa.DictionaryArray.from_arrays(used.indices, batch.dictionary.take(used.dictionary))
+    return pa.DictionaryArray.from_arrays(used.indices, take_rows(batch.dictionary, used.dictionary))
 
 
 def _join_batches(batches: Iterator[pa.Array]) -> Iterator[pa.ChunkedArray]:

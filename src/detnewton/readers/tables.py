@@ -76,7 +76,7 @@ def open_table(
     folded name. Columns are requested by any name that `resolve_name` accepts. `empty_rows` applies to CSV files.
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
-    table = _mark_promoted_floats(open_stored_table(file, dialect, empty_rows, max_span_bytes), file.metadata, dialect)
+    table = _mark_promoted_floats(open_stored_table(file, dialect, empty_rows, max_span_bytes), file.metadata)
     table = add_partition_columns(table, _add_null_columns(file.metadata, dialect))
 
     def find_default_length(field: pa.Field) -> int | None:
@@ -95,8 +95,9 @@ def open_table(
     return replace(adapted, sparse_lengths={name: lengths[name] for name in sparse_names})
 
 
-def _mark_promoted_floats(table: TableFile, metadata: FileMetadata | None, dialect: CsvDialect) -> TableFile:
-    if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
+def _mark_promoted_floats(table: TableFile, metadata: FileMetadata | None) -> TableFile:
+    """It ignores the settings, because models with other row filters may share the spans."""
+    if not (metadata and metadata.column_mapping):
         return table
     columns = decode_leaf_columns(metadata.column_mapping)
     if not (promoted := frozenset(fold_name(name) for name, column in columns.items() if column.is_promoted_float)):

@@ -190,12 +190,12 @@ def compare_values(left: Any, operator: Operator, right: Any, decimal: str | Non
 
 
 def unify_types(left: Any, right: Any, decimal: str | None = ".") -> tuple[Any, Any]:
-    """Return both values in types that Python compares as SQL does, or raise `ValueError`."""
+    """Return both values in types that Python compares as SQL does, or raise `ValueError`. An empty time is null."""
     pair = left, right
     if left is None or right is None or (isinstance(left, str) and isinstance(right, str)):
         return pair
     if isinstance(left, date) or isinstance(right, date):
-        return convert_to_datetime(left), convert_to_datetime(right)
+        return (None, None) if "" in pair else (convert_to_datetime(left), convert_to_datetime(right))
     left, right = (convert_to_number(value, decimal) for value in pair)
     return (float(left), float(right)) if isinstance(left, float) or isinstance(right, float) else (left, right)
 

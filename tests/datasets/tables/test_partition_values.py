@@ -15,7 +15,7 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
 from pyiceberg.types import DoubleType, StringType
 
-from detnewton.datasets.table_logs.roots import open_table_log
+from detnewton.datasets.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import InputError
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.evaluation.predictions import score_file
@@ -23,6 +23,8 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs.table_window import iterate_partitions
 from detnewton.readers.column_mapping import MappedColumn, encode_column_mapping
+from detnewton.readers.selection import select_span
+from detnewton.readers.tables import open_table
 from testing.commands import run_command
 from testing.models import build_model
 from testing.tables import assert_optimum, create_rows, train_model
@@ -196,6 +198,10 @@ def test_where_compares_a_promoted_float_as_a_double(tmp_path):
     table.append(create_keyed_rows([1]).append_column("f", [np.ones(300)]))
     assert count_rows(table.metadata_location, "f > 0.1") == 600
     assert count_rows(table.metadata_location, "F NOT IN (0.1, 1)") == 300
+    # Models share the spans that were opened with the settings of one, which may have no row filter.
+    files, row_filter = find_current_files(table.metadata_location), DataSettings(where="f > 0.1").row_filter
+    spans = (span for file in files for span in open_table(file, DataSettings()).read_spans(["f"]))
+    assert sum(select_span(span, row_filter).is_selected.sum() for span in spans) == 600
 
 
 def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
@@ -223,6 +229,18 @@ def test_where_compares_a_long_decimal_key_with_a_quoted_number(tmp_path):
         assert count_rows(tmp_path, condition) == 600
     for condition in f"key = '{10**20 + 1}.0'", f"key > '{10**20}'", f"key = {10**20 + 1}", "key < '4'":
         assert count_rows(tmp_path, condition) == 300
+
+
+def test_empty_text_in_a_directory_is_not_null(tmp_path):
+    pq.write_to_dataset(create_keyed_rows(["", "de", "fr", None]), tmp_path / "text", partition_cols=["key"])
+    conditions = "key <> 'de'", "key = ''", "key IS NULL"
+    assert [count_rows(tmp_path / "text", condition) for condition in conditions] == [600, 300, 300]
+    for name, values, condition in [
+        ("number", ["", "1", "7"], "key < 5"),
+        ("date", ["", "2027-03-01", "2027-03-05"], "key < DATE '2027-03-02'"),
+    ]:
+        pq.write_to_dataset(create_keyed_rows(values), tmp_path / name, partition_cols=["key"])
+        assert count_rows(tmp_path / name, condition) == 300
 
 
 def test_decimal_key_is_a_category(tmp_path):

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.errors import CellError
-from detnewton.model.arrow_arrays import NUMBER_DTYPES, convert_to_numpy, factorize_column, read_validity
+from detnewton.model.arrow_arrays import NUMBER_DTYPES, convert_to_numpy, factorize_column, read_validity, take_rows
 from detnewton.model.id_types import IdType
 from detnewton.model.ids.cells import (
     UNTYPED_UUID_CAUSE,
@@ -65,9 +65,7 @@ def join_chunks(column: pa.Array | pa.ChunkedArray) -> pa.Array:
 
 
 def _decode_dictionary(array: pa.DictionaryArray) -> pa.Array:
-    values = array.dictionary
-    is_view = values.type in (pa.string_view(), pa.binary_view())
-    return (values.cast(pa.large_binary()) if is_view else values).take(array.indices)
+    return take_rows(array.dictionary, array.indices)
 
 
 def convert_arrow_cells(id_type: IdType | None, column: pa.Array | pa.ChunkedArray) -> IdCells:
