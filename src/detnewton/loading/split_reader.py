@@ -18,6 +18,7 @@ import xxhash
 
 from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
+from detnewton.datasets.partitions import is_partition_field
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
@@ -309,6 +310,8 @@ class FileColumns(NamedTuple):
     """See `narrow_settings`."""
     stored_id_columns: list[StoredIdColumn]
     """See `list_stored_id_columns`."""
+    predates_filter: bool
+    """The file lacks a column of `where` that its table has."""
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
@@ -322,7 +325,11 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
         has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
         id_columns = list_stored_id_columns(table, divide_columns(names, settings)[1])
-        return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns)
+        keys = dict(file.metadata.partition_values) if file.metadata else None
+        predates_filter = keys is not None and any(
+            is_partition_field(item) and item.name not in keys for item in table.schema
+        )
+        return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns, predates_filter)
 
 
 @dataclass(eq=False)
@@ -618,8 +625,7 @@ def _plan_columns(
             check_columns(table, [], [name])
             segment_names[name] = True
         check_columns(table, [], list(segment_names))
-        optional_names = {*features, *(field.name for field in id_fields)} if settings.missing else set()
-        check_id_columns(table, (column for column in id_columns if column.name not in optional_names))
+        check_id_columns(table, () if settings.missing else id_columns)
         file_settings, _ = narrow_settings(table, settings)
         dense_names, own_fields = divide_columns(select_features(table, file_settings), file_settings)
         extra_names = [*dense_names, *(field.name for field in own_fields if len(field.columns) == 1)]
