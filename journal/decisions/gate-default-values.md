@@ -24,8 +24,7 @@ lasts. A column whose majority value has changed, such as the hour of the day, i
 
 **Kept.** The checks of units and deviations. They find extreme cells and rescaled columns, which have no point mass.
 
-**Open.** The check of deviations rejects a window's first midnight if a local hour differs between time zones whose click rates differ. Its test in
-`tests/validation/test_culprits.py` is an expected failure.
+[Rare defaults](../bugs/validation/rare-default-value-passes.md) and [a window's first midnight](../bugs/validation/first-midnight-is-rejected.md) were added later.
 
 **Tests.** `tests/validation/test_default_values.py`. [The healthy week and the cost](gate-segments.md) include this check.
 

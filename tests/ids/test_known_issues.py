@@ -29,7 +29,6 @@ def cluster(start_cluster, tmp_path):
     return start_cluster(tmp_path / "data", "--workers=1", "--ids=ad", replica_count=1)
 
 
-@expect_known_issue("the check of shuffled ids needs a model in service")
 def test_first_window_skips_an_hour_with_shuffled_ids(cluster):
     for hour in range(3):
         columns = generate_columns(hour)
@@ -38,7 +37,7 @@ def test_first_window_skips_an_hour_with_shuffled_ids(cluster):
         write_hour(cluster, hour, columns)
     status = retrain_hour(cluster, 2, window=3)
     assert status.state == "published", status.reason
-    check_expectation("hour-1" in status.skipped_snapshots, status.skipped_snapshots)
+    assert "hour-1" in status.skipped_snapshots
 
 
 @expect_known_issue("a lost vector equals an expired one")

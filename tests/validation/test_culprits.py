@@ -71,27 +71,51 @@ def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform):
     assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
 
 
-@pytest.mark.parametrize(
-    "hour_count", [1, pytest.param(2, marks=expect_known_issue("a shift that the next snapshot shares is accepted"))]
-)
+@pytest.mark.parametrize("hour_count", [1, 2, 3])
 def test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned(hour_count):
     trainer, hours = start_trainer(window=4)
     for number in range(6, 6 + hour_count):
         hours.append(change_column(build_hour(number), "relevance", lambda values: values + 273.15))
         assert trainer.run_retrain(hours).violations == []
     result = trainer.run_retrain([*hours, build_hour(6 + hour_count)])
-    check_expectation((result.violations, len(result.skipped)) == ([], hour_count), result.skipped)
+    assert (result.violations, len(result.skipped)) == ([], hour_count)
+    assert result.model.coefficients[result.model.feature_names.index("relevance")] == pytest.approx(1, abs=0.1)
 
 
-@expect_known_issue("a wraparound raises the deviation as a change of units does")
-def test_a_local_hour_that_predicts_clicks_may_wrap_at_the_first_midnight():
-    generator, trainer, hours = np.random.default_rng(0), Trainer(window=4), []
-    for number in range(20, 25):
-        values, zones = generator.normal(size=20_000), generator.choice(3, 20_000, p=[0.8, 0.15, 0.05])
-        columns = {"x": values, "hour": np.full(20_000, number), "local_hour": (number - zones) % 24}
-        hours.append(Hour(number, {"site": columns | {"label": generator.random(20_000) < expit(values + zones - 3)}}))
-        violations = trainer.run_retrain(hours).violations
-    check_expectation(not violations, violations)
+def test_a_shift_that_fills_the_window_is_accepted():
+    trainer, hours = start_trainer(window=3)
+    for number in range(6, 10):
+        hours.append(change_column(build_hour(number), "relevance", lambda values: values + 273.15))
+        result = trainer.run_retrain(hours)
+        assert (result.violations, result.skipped) == ([], {})
+    assert result.query.score_ages == [0]
+
+
+def build_local_hour(number, zone_shares=(0.8, 0.15, 0.05)):
+    generator = np.random.default_rng(number)
+    values, zones = generator.normal(size=20_000), generator.choice(3, 20_000, p=zone_shares)
+    columns = {"x": values, "hour": np.full(20_000, number), "local_hour": (number - zones) % 24}
+    return Hour(number, {"site": columns | {"label": generator.random(20_000) < expit(values + zones - 3)}})
+
+
+@pytest.mark.parametrize(
+    "zone_shares",
+    [(0.8, 0.15, 0.05), pytest.param((0.4, 0.35, 0.25), marks=expect_known_issue("no value has a majority"))],
+)
+def test_a_local_hour_that_predicts_clicks_may_wrap_at_the_first_midnight(zone_shares):
+    trainer, hours = Trainer(window=4), []
+    for number in range(20, 29):
+        hours.append(build_local_hour(number, zone_shares))
+        result = trainer.run_retrain(hours)
+        check_expectation((result.violations, result.skipped) == ([], {}), (number, result.violations, result.skipped))
+
+
+def test_a_local_hour_may_not_change_its_units():
+    trainer, hours = Trainer(window=4), [build_local_hour(number) for number in range(20, 23)]
+    for hour_count in range(1, 4):
+        assert trainer.run_retrain(hours[:hour_count]).violations == []
+    hours.append(change_column(build_local_hour(23), "local_hour", lambda values: 10 * values))
+    assert "column 'local_hour' has other units" in "; ".join(trainer.run_retrain(hours).violations)
 
 
 @pytest.mark.parametrize("window", [2, 4])

@@ -37,17 +37,26 @@ def test_shuffled_ids_are_unfit_but_renumbered_or_irrelevant_ones_are_not(cluste
     assert retrain_hour(cluster, 5).state == "published"
 
 
-CANCELLED_GAIN = expect_known_issue("the older snapshots' effects cancel the candidate's gain")
-
-
-@pytest.mark.parametrize("window", [2, pytest.param(4, marks=CANCELLED_GAIN)])
+@pytest.mark.parametrize("window", [2, 4])
 def test_renumbered_ids_are_fit_in_a_window(cluster, window):
     for hour in range(1, window - 1):
         write_hour(cluster, hour, generate_columns(hour))
     write_hour(cluster, window - 1, (columns := generate_columns(5)) | {"ad": columns["ad"] * 7 % 300})
     status = retrain_hour(cluster, window - 1, window=window)
-    assert status.state in ("published", "rejected"), status.reason
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason
+
+
+@pytest.mark.parametrize("faulty_hour", [1, 3])
+@pytest.mark.parametrize("is_shuffled", [False, True], ids=["renumbered", "shuffled"])
+def test_a_first_window_finds_shuffled_ids_but_not_renumbered_ones(cluster, faulty_hour, is_shuffled):
+    for hour in 1, 2, 3:
+        columns = generate_columns(hour)
+        if hour == faulty_hour:
+            columns["ad"] = np.roll(columns["ad"], 1) if is_shuffled else columns["ad"] * 7 % 300
+        write_hour(cluster, hour, columns)
+    status = retrain_hour(cluster, 3, window=3, model="first")
+    unfit_snapshots = [*status.skipped_snapshots, *["hour-3"] * (status.state != "published")]
+    assert unfit_snapshots == [f"hour-{faulty_hour}"] * is_shuffled, status.reason
 
 
 @expect_known_issue("the noisy loss of a small hour excuses a third of the optimism")

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 from pyarrow.csv import write_csv
 from pyarrow.parquet import write_table
+from scipy.special import expit
 
 from testing.known_issues import check_expectation, expect_known_issue
 from tests.validation.country_hours import build_hour, draw_rows
@@ -107,3 +108,20 @@ def test_a_cluster_checks_a_column_that_is_no_feature(start_cluster, tmp_path, s
 def test_a_sale_in_a_first_window_of_two_leaves_the_other_hour_fit():
     result = Trainer(window=2).run_retrain([build_hour(0), build_hour(1, de=4)])
     check_expectation((result.violations, result.skipped) == ([], {}), (result.violations, result.skipped))
+
+
+@expect_known_issue("the new categories of several columns may be the same rows")
+def test_disjoint_new_categories_of_several_columns_excuse_a_shortfall():
+    generator, trainer = np.random.default_rng(0), Trainer()
+    for number in range(3):
+        values, is_german = generator.normal(size=60_000), generator.random(60_000) < 0.25
+        new_columns = np.where(is_german & (number == 2), generator.choice(4, 60_000, p=[0.29, 0.29, 0.29, 0.13]), 3)
+        columns = {"x": values, 'country="de"': is_german, 'country="us"': ~is_german}
+        for index in range(3):
+            is_new, is_first = new_columns == index, generator.random(60_000) < 0.5
+            columns |= {f'c{index}="a"': is_first & ~is_new, f'c{index}="b"': ~is_first & ~is_new}
+            columns[f'c{index}="new"'] = is_new
+        labels = generator.random(60_000) < expit(values - 3) * np.where(new_columns < 3, 0.03, 1)
+        violations = trainer.run_retrain([Hour(number, {"site": columns | {"label": labels}})]).violations
+    assert all('the segment country="de"' in violation for violation in violations)
+    check_expectation(not violations, violations)

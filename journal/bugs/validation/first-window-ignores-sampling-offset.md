@@ -13,4 +13,8 @@ predict its click rate. Of two medians, the one farther from the snapshot's own 
 **Cost.** None.
 
 **Still open.** If the sampling rate varies within one hour, its offset predicts the labels in the files. Another hour of the first window can then be unfit
-for its normalized entropy. Generated traffic showed that once in 72 series, also before this fix. No fix was tried, and its test is expected to fail.
+for its normalized entropy. Generated traffic showed that once in 72 series, also before this fix. Its test is expected to fail.
+
+**Failed attempt.** A snapshot whose offset varies less than another's needed only a tenth of the usual information. That published all 30 generated healthy windows, which
+had all been rejected, but also all 30 whose newer hour had lost an informative offset. The two cannot be distinguished: an upstream prediction with two values that
+becomes a constant gives the same columns and click rates. It was reverted.

@@ -47,3 +47,17 @@ training rows, and their loss limited the estimate. They no longer lower it once
   So are rows that differ in a feature, and many copies in data with few distinct rows.
 - An hour in which categories begin to determine the label looks like one with copies, and needs one override.
 - A model of an earlier release has no stored factor, so the first retrain after an upgrade is not checked.
+
+**Later attempts** on the open cases replayed the recorded comparisons of 649 generated hours with other copy factors, computed from exact row hashes. None was adopted.
+The healthy hours have labels that categories or items nearly determine, often with drift, or copies in every hour. The table counts rejections.
+
+| Copy factor | After an hour with copies, of 65 | Uneven, of 20 | Across splits, of 25 | Predictable, of 65 | Healthy, of 462 |
+| --- | --- | --- | --- | --- | --- |
+| The present one | 45 | 0 | 0 | 0 | 39 |
+| Over all splits | 45 | 0 | 25 | 0 | 39 |
+| And its second moment | 37 | 19 | 25 | 49 | 62 |
+| And each model valued by its own factor | 65 | 0 | 25 | 0 | 42 |
+| And every group of equal clicks counts | 29 | 0 | 25 | 65 | 39 |
+| And every group of equal rows, each model by its own factor | 65 | 0 | 25 | 65 | 55 |
+
+Only the second row raises neither error, and it is not built. Margins differ between blocks by rounding, so it needs a hash of each sampled row and a sketch of both classes in every response.

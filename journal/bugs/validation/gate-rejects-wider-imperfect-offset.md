@@ -12,6 +12,7 @@ whatever its true coefficient is. A widening is real if that coefficient, less 3
 **Test.** `test_a_real_widening_of_an_imperfect_offset_is_distinguished_from_a_factor` in `tests/validation/test_offsets.py`.
 
 **Failed attempts.** Seven looser limits on the fitted coefficient were replayed on two sets of 2,400 generated hours. Each published more hours that are over 5% worse.
+Later, on [other generated hours](moderately-wrong-offset-passes.md), a limit of k^-0.75 instead of the geometric mean excused only 3 of 230 blamed healthy hours, and was not adopted.
 
 **Cost.** On 2,400 other generated hours, the fix changed neither the number of published faulty hours nor that of rejected healthy ones. Their faults came without drift.
 A factor can pass if the features drift toward the offset in the same hour.

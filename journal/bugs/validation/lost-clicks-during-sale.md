@@ -17,3 +17,5 @@ Telling the two apart needs evidence from outside the rows, such as a click coun
 
 **Test.** `test_an_hour_of_a_sale_that_has_lost_half_of_its_clicks_is_rejected` in `tests/validation/test_judge.py` is an expected failure.
 `test_the_usual_click_rate_is_accepted_after_a_sale` is its healthy counterpart.
+
+**Losses of under 5% of the clicks** are as ambiguous: a small segment whose campaign has ended, or has become less attractive, gives the same rows.

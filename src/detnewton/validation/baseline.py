@@ -79,7 +79,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     id_profiles: NamedTable | None = None
     """The same for the id fields."""
     id_gains: NamedTable | None = None
-    """See `accept_fields`."""
+    id_effect_variances: NamedTable | None = None
+    """For both, see `accept_fields`."""
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))

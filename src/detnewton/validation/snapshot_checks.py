@@ -39,11 +39,18 @@ from detnewton.validation.default_values import (
     build_id_profiles,
     build_profiles,
     check_default_values,
+    find_cyclic_columns,
     get_accepted_means,
     ignore_later_columns,
 )
 from detnewton.validation.gate import build_report, check_loss
-from detnewton.validation.id_information import accept_fields, check_fields, measure_fields
+from detnewton.validation.id_information import (
+    AcceptedFields,
+    accept_fields,
+    check_against_peer,
+    check_fields,
+    measure_fields,
+)
 from detnewton.validation.information import estimate_information
 from detnewton.validation.ledger import UnfitSnapshotsError, ValidationResult, compute_settings_digest
 from detnewton.validation.loss_check import LossComparison
@@ -162,7 +169,7 @@ class _WindowValidator:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
         review, baseline, settings = self._review, self._baseline, self._settings
         id_checks, id_profiles = self._validate_id_fields(field_fits) if field_fits else ([], baseline.id_profiles)
-        information_checks, id_gains = self._validate_id_information(field_fits) if field_fits else ([], None)
+        information_checks, id_fields = self._validate_id_information(field_fits)
         observations, peers, traffic = self._validate_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         newest = observations[0].summarize_statistics()
@@ -186,7 +193,7 @@ class _WindowValidator:
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         older_profiles = None if checks else self._columns.older_profiles
-        deferred_ages = {0} if older_profiles else set()
+        deferred_ages = set(self._columns.shifted_ages if older_profiles else ())
         segments = baseline.segments
         for age in self._list_fit_ages(observations):
             if measured := observations[age].segments:
@@ -196,7 +203,8 @@ class _WindowValidator:
             segments=segments if settings.gate else None,
             profiles=older_profiles or self._columns.profiles,
             id_profiles=id_profiles if settings.gate else baseline.id_profiles,
-            id_gains=id_gains if settings.gate else baseline.id_gains,
+            id_gains=id_fields.gains,
+            id_effect_variances=id_fields.effect_variances,
             traffic=append_statistics(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -343,8 +351,10 @@ class _WindowValidator:
         current, *replaced = self._select_units(snapshots)
         current = self._revise_provisional_units(current, snapshots)
         usual, deviation_changes, accepted = current, dict[int, list[DeviationChange]](), {}
+        is_cyclic = find_cyclic_columns(self._baseline.profiles, names)
         for age, scales in reversed(snapshots.items()):
-            change, changes = current.find_change(scales, names), usual.list_deviation_changes(scales, len(snapshots))
+            change = current.find_change(scales, names)
+            changes = usual.list_deviation_changes(scales, len(snapshots), is_cyclic)
             if outlier := next((item for item in changes if item.has_outlier and age > 0), None):
                 change = change or outlier.build_check(names)
             if change is None:
@@ -432,11 +442,15 @@ class _WindowValidator:
             checks += default_checks
         if not checks:
             self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
-        for age in self._list_fit_ages(profiles.keys() - {0}):
+        ages = self._list_fit_ages(profiles)
+        for index, age in enumerate(ages):
+            # A shift that fills the window, or the recent snapshots, has lasted.
+            may_be_transient = len(ages) - index < min(len(review.keys), RECENT_SNAPSHOT_COUNT)
+            run = [statistics[item] for item in ages[index:]] if may_be_transient else []
+            if not decision.older_profiles and has_shifted_column(run, get_accepted_means(table, names), max_increase):
+                decision = replace(decision, older_profiles=table, shifted_ages=tuple(ages[index:]))
             table = accept_profiles(profiles[age], table)
-        if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
-            decision = replace(decision, older_profiles=table)
-        return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
+        return replace(decision, profiles=table, value_checks=checks)
 
     def _validate_default_values(
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
@@ -467,19 +481,21 @@ class _WindowValidator:
             table = accept_profiles(profiles[age], table)
         return checks, table
 
-    def _validate_id_information(self, fits: FieldFits) -> tuple[list[FailedCheck], NamedTable | None]:
-        """Add the verdicts of the older snapshots. Return the newest one's check, and the next `Baseline.id_gains`."""
-        table, checks = self._baseline.id_gains, list[FailedCheck]()
-        if self._comparison is None:
-            return checks, table
-        for age in self._list_fit_ages(fits.sums):
-            fields = measure_fields(fits.sums[age], fits, self._comparison.window)
-            check = check_fields(fields, self._baseline.id_gains, self._settings.gate_max_loss_increase)
-            if age == 0:
-                table, checks = accept_fields(fields), [check] if check else []
-            elif check:
+    def _validate_id_information(self, fits: FieldFits | None) -> tuple[list[FailedCheck], AcceptedFields]:
+        """Add the verdicts of the older snapshots. Return the newest one's check, and the next accepted fields."""
+        table = AcceptedFields(self._baseline.id_gains, self._baseline.id_effect_variances)
+        if fits is None or self._comparison is None or not self._settings.gate:
+            return [], table if fits or not self._settings.gate else AcceptedFields(None, None)
+        window, max_increase = self._comparison.window, self._settings.gate_max_loss_increase
+        snapshots = {age: measure_fields(fits.sums[age], fits, window) for age in self._list_fit_ages(fits.sums)}
+        checks = {age: check_fields(fields, table, max_increase) for age, fields in snapshots.items()}
+        if table.gains is None:
+            check_snapshot = partial(check_against_peer, max_increase=max_increase)
+            checks |= check_against_peers(snapshots, lambda fields, _: accept_fields(fields), check_snapshot)
+        for age, check in checks.items():
+            if check and age > 0:
                 self._add_verdict(age, check.message, depends_on_columns=True)
-        return checks, table
+        return list(filter(None, [checks.get(0)])), accept_fields(snapshots[0]) if 0 in snapshots else table
 
     def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:
         """Return those of `ages` that have rows and no verdict, oldest first."""

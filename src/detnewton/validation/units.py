@@ -145,11 +145,18 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             is_changed = exceeds[_DEVIATION] & (exceeds[_TYPICAL] | exceeds[_PEAK]) | (gaps[_PEAK] > _LOG_OFFSET_LIMIT)
             yield is_changed, exceeds
 
-    def list_deviation_changes(self, snapshot: "ColumnScales", snapshot_count: int) -> list[DeviationChange]:
-        """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest."""
+    def list_deviation_changes(
+        self, snapshot: "ColumnScales", snapshot_count: int, is_cyclic: np.ndarray
+    ) -> list[DeviationChange]:
+        """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest.
+
+        A column of `is_cyclic` may wrap around in a part of the rows, which does not raise its peak.
+        """
         (lows, highs), deviations = self.get_bounds()[:, _DEVIATION], snapshot.get_bounds()[0, _DEVIATION]
         usual = np.clip(deviations, lows, highs)
-        gaps = np.nan_to_num(np.abs(deviations - usual))
+        peak_rises = snapshot.get_bounds()[0, _PEAK] - self.get_bounds()[1, _PEAK]
+        may_wrap = is_cyclic & (peak_rises < _LOG_RESCALING_LIMIT)
+        gaps = np.nan_to_num(np.abs(deviations - usual)) * ~may_wrap
         magnitudes, usual_magnitudes = (
             item.get_bounds()[:, [_TYPICAL, _PEAK]].mean(axis=0) for item in (snapshot, self)
         )
