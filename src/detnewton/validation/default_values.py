@@ -30,6 +30,7 @@ _MIN_SENTINEL_ROW_COUNT = 50
 """A more distant value does so in a smaller share. In fewer rows it may be a heavy tail."""
 _MIN_SENTINEL_VARIANCE_RATIO = 0.9
 """Of the variance that it would cause. Cells that are spread up to the extreme cause less."""
+_MAX_RARE_SENTINEL_VARIANCE_RATIO = 1.5
 _MAX_AGE = 168
 """The number of accepted snapshots for which a majority value is remembered."""
 
@@ -230,6 +231,9 @@ def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.n
     min_distances = _MIN_SENTINEL_DISTANCE * np.sqrt(np.maximum(_MIN_SENTINEL_SHARE / shares, 1.0))
     is_sentinel = (np.abs(distances) > min_distances * accepted.deviations) & (shares > profiles.min_sentinel_share)
     is_sentinel &= profiles.deviations**2 > _MIN_SENTINEL_VARIANCE_RATIO * shares * (1 - shares) * distances**2
+    # A slight change of the mean implies a small share, also in a column that has merely widened.
+    max_variances = accepted.deviations**2 + _MAX_RARE_SENTINEL_VARIANCE_RATIO * shares * distances**2
+    is_sentinel &= (shares > _MIN_SENTINEL_SHARE) | (profiles.deviations**2 < max_variances)
     is_extreme, is_mode = is_sentinel & (shares < 1)
     values = np.select([is_extreme, is_mode], [extremes, profiles.modes], np.nan)
     return values, np.where(is_extreme, shares[0], profiles.mode_shares)
