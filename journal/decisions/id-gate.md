@@ -70,7 +70,7 @@ measures `k`. The count now uses it, and the list of 40 passes. One `k` serves a
 
 The prediction assumed that a model's excess loss is half of its optimism. An id that is shrunken or absent adds loss without being a parameter.
 The measured increase now counts, up to the models' Jeffreys divergence times the missing share of the clicks. Subtracting the optimisms
-from that limit understated more. It remains inaccurate:
+from that limit understated more. It [remains inaccurate](../bugs/validation/small-hour-of-id-model-passes.md):
 
 | A twentieth of the rows, two runs | Expected | True |
 |---|---|---|

@@ -69,3 +69,25 @@ def test_the_expected_loss_of_a_small_hour_includes_its_shrunken_ids(cluster):
     expected_ratio = status.gate.expected_log_loss / status.gate.overall.current.log_loss
     assert status.state == "rejected"
     check_expectation(expected_ratio - 1 == pytest.approx(loss / served_loss - 1, rel=0.35), expected_ratio)
+
+
+@pytest.mark.parametrize(
+    "drift", [0.7, pytest.param(0.55, marks=expect_known_issue("the optimisms overstate the loss of shrunken ids"))]
+)
+def test_a_smaller_hour_of_drifting_ids_passes_if_its_model_is_better(start_cluster, tmp_path, drift):
+    def draw_columns(row_count, effects):
+        ads = generator.integers(len(effects), size=row_count)
+        return {"ad": ads, "label": 1 * (generator.random(row_count) < expit(effects[ads] - 2))}
+
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--workers=1", "--ids=ad", "--id-l2=5e-4", replica_count=1)
+    generator = np.random.default_rng(0)
+    effects, changes = generator.normal(0, 0.8, (2, 300))
+    write_hour(cluster, 0, draw_columns(40_000, effects))
+    write_hour(cluster, 1, draw_columns(6000, effects := np.sqrt(1 - drift**2) * effects + drift * changes))
+    served, status, rows = retrain_hour(cluster, 0), retrain_hour(cluster, 1), draw_columns(200_000, effects)
+
+    margins = [cluster.client.get_model(item.version).compute_margins(rows) for item in (status, served)]
+    loss, served_loss = np.logaddexp(0, margins * (1 - 2 * rows["label"])).mean(axis=1)
+    assert loss < served_loss
+    check_expectation(status.state == "published", status.reason)

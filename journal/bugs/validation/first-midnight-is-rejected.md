@@ -7,8 +7,8 @@ zone wrapped from 23 to 0, the column's deviation rose from 0.5 to 9, and the ch
 
 **Fix.** The deviation of such a column may change as long as its largest magnitude does not double. Other units and extreme cells raise that.
 
-**Measured** on 16 generated series with three zones. Where one zone has over 55% of the rows, none of 9 had a rejected or skipped hour, against 3. Of the 7 others,
-3 had one, against 5. The same column times 10 was rejected in 9 of 16, as before.
+**Measured** on 16 generated series with three zones. Where one zone has over 55% of the rows, none of 10 had a rejected or skipped hour, against 5. Of the 6 others,
+2 had one, against 6. The same column times 10 was rejected in 10 of 16, as before.
 
 **Tests.** Those of a local hour in `tests/validation/test_culprits.py`.
 

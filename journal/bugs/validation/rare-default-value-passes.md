@@ -8,7 +8,10 @@ a window of one published a model that had lost the slope.
 **Fix.** Below 2%, the distance must grow so that this product stays the same, and the value must fill 50 rows. Fewer may be a heavy tail.
 
 **Measured** on 42 generated series of normal, log-normal, Pareto, capped, count and sparse columns, with defaults in 0.1% to 2% of the rows.
-Of the models over 2% worse, 59 of 102 were rejected, against 41 of 100. No healthy hour was rejected for it, of 420 in these series and 155 of `ordinary_traffic.py`.
+Of the models over 2% worse, 61 of 95 were rejected, against 44. Of 592 healthy hours, some with a column that widens for good, 4 were rejected or skipped an hour, as before.
+
+**Failed attempt.** Without an upper limit on the variance, a column times 10 was blamed on a default value, because a slight change of its mean implied a small share.
+Below 2%, the value must now explain two thirds of the added variance.
 
 **Test.** `test_hour_with_a_faulty_column_is_rejected` in `tests/validation/test_undetected_faults.py`.
 

@@ -8,7 +8,7 @@ If they had been judged, they would have been the majority of the judged snapsho
 
 **Fix.** The newest snapshots that share a shift all stay unaccepted, until they fill the window or number 24. The accepted means then count as a vote for the newest snapshot.
 
-**Measured** on 16 generated series with windows of 3 to 6. The shifted hours were skipped in all 16, against 7 before. With a lasting shift, none of 204 retrains
+**Measured** on 16 generated series with windows of 3 to 6. The shifted hours were skipped in all 16, against 10 before. With a lasting shift, none of 207 retrains
 was rejected or skipped an hour, as before.
 
 **Tests.** `test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned` and `test_a_shift_that_fills_the_window_is_accepted` in `tests/validation/test_culprits.py`.

@@ -25,6 +25,8 @@ _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
 _MAX_OVERCOUNT_SHARE = 1 / 3
 """Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/decisions/id-gate.md."""
+_ID_MARGIN_DISCOUNT = 1 - 1 / _DEVIATION_COUNT
+"""The measured loss of ids is too high by that overcount, so one standard deviation bounds it from above."""
 
 
 class LossChange(NamedTuple):
@@ -59,6 +61,10 @@ class LossComparison:
     @property
     def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
+
+    @property
+    def _id_share(self) -> float:
+        return self.id_parameter_count / max(self.parameter_count, 1.0)
 
     @cached_property
     def _weight_sum(self) -> float:
@@ -121,7 +127,7 @@ class LossComparison:
             predicted = max(predicted, min(self._measure_change(window, current_loss), underfitting))
         predicted += extrapolation / current_loss
         lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
-        upper_bound = (1 + measured + margin) * intercept_ratio - 1
+        upper_bound = (1 + measured + margin * (1 - _ID_MARGIN_DISCOUNT * self._id_share)) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
         is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
         if not is_verified:
@@ -151,8 +157,7 @@ class LossComparison:
     def _measure_change(self, losses: Losses, current_loss: float) -> float:
         """An overcount of the parameters cancels as far as `current_loss` includes optimism too."""
         assert losses.current is not None
-        overcount_share = _MAX_OVERCOUNT_SHARE * self.id_parameter_count / max(self.parameter_count, 1.0)
-        overestimate = overcount_share * max(0.0, self.optimism - (current_loss - losses.current))
+        overestimate = _MAX_OVERCOUNT_SHARE * self._id_share * max(0.0, self.optimism - (current_loss - losses.current))
         return (losses.candidate + self.optimism - overestimate) / current_loss - 1
 
     def _bound_underfitting(self) -> float:
