@@ -10,6 +10,7 @@ import xxhash
 
 from detnewton.formats.block_lists import HASH_PAGE_BYTES, HashBlock, find_hash_pages
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
+from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 
 _HASH_BYTES = 8
 
@@ -61,10 +62,11 @@ class PageHashes:
 
     def find_used_blocks(self, blocks: Sequence[HashBlock]) -> list[HashBlock] | None:
         """Return some of `blocks` that contain every byte that was read, or None if there are none."""
-        with self._lock:
-            is_used = np.array(self._is_hashed, bool)
-            is_used[list(self._fragments)] = True
-        return _cover_pages(is_used, blocks)
+        return _cover_pages(self._build_used_mask(), blocks)
+
+    def list_used_ranges(self) -> list[tuple[int, int]]:
+        """Return the byte ranges of the pages of which any byte was read."""
+        return self._convert_mask(self._build_used_mask())
 
     def is_verifiable(self, start: int, stop: int) -> bool:
         return _cover_pages(self._build_mask([find_hash_pages(start, stop)]), self._blocks) is not None
@@ -103,6 +105,12 @@ class PageHashes:
         if len(joined) == min(HASH_PAGE_BYTES, self._byte_count - page * HASH_PAGE_BYTES):
             self._store_pages(page, pages := [memoryview(joined)], _hash_pages(pages))
 
+    def _build_used_mask(self) -> np.ndarray:
+        with self._lock:
+            is_used = np.array(self._is_hashed, bool)
+            is_used[list(self._fragments)] = True
+        return is_used
+
     def _build_mask(self, page_ranges: Iterable[range]) -> np.ndarray:
         mask = np.zeros(len(self.pages), bool)
         for pages in page_ranges:
@@ -136,10 +144,11 @@ class ReadObserver:
 
     count_bytes: Callable[[int], object] | None = field(default=None, compare=False)
     page_hashes: PageHashes | None = field(default=None, compare=False)
+    checksums: ChunkChecksums | None = field(default=None, compare=False)
 
     @property
     def is_active(self) -> bool:
-        return bool(self.count_bytes or self.page_hashes)
+        return bool(self.count_bytes or self.page_hashes or self.checksums)
 
     def record_read(self, offset: int, content: memoryview) -> None:
         if self.count_bytes:
