@@ -59,7 +59,7 @@ The first version capped the harm at what the model in service expected of the f
 Any loss of gain counted at first. Renumbered ids were then rejected in a window of one that followed a window of three, whose
 larger sample had gained 1.2% more. The candidate must now have lost three quarters of the gain, as a slope of 1/2 implies.
 
-Renumbered ids pass a window of one or two. In a longer one the older rows cancel the candidate's gain, and they are rejected (open).
+Renumbered ids pass a window of one or two. In a longer one the older rows cancel the candidate's gain, so [pairs of rows](../bugs/validation/renumbered-ids-count-as-shuffled.md) now decide.
 
 ## Ids that occur together
 
@@ -70,7 +70,7 @@ measures `k`. The count now uses it, and the list of 40 passes. One `k` serves a
 
 The prediction assumed that a model's excess loss is half of its optimism. An id that is shrunken or absent adds loss without being a parameter.
 The measured increase now counts, up to the models' Jeffreys divergence times the missing share of the clicks. Subtracting the optimisms
-from that limit understated more. It remains inaccurate:
+from that limit understated more. It [remains inaccurate](../bugs/validation/small-hour-of-id-model-passes.md):
 
 | A twentieth of the rows, two runs | Expected | True |
 |---|---|---|
