@@ -14,7 +14,7 @@ from detnewton.storage.errors import CommitRejectedError
 from detnewton.storage.log.index import VersionIndex
 from detnewton.storage.log.retention import RetainedVersion, find_expired_version
 from testing.waiting import wait_until_async
-from tests.storage.replicas import FENCE, build_commit
+from tests.storage.replicas import FENCE, build_commit, flip_byte
 
 FREQUENT_MAINTENANCE = {"maintenance_interval_seconds": 0.1}
 
@@ -181,3 +181,27 @@ async def test_blobs_of_a_rejected_commit_are_collected_once_a_later_version_is_
         while replica.index.blobs.has_blob(rejected.record_digest):
             saved.append(await replica.append_commit())
     assert all(map(replica.has_blobs, saved))
+
+
+@pytest.mark.parametrize(
+    ("content", "lost_race_count"), [(b"detnewton-document 1\nsuperseded" * 2, 0), (b"orphan", 0), (b"orphan", 7)]
+)
+async def test_corrupt_unneeded_blob_is_deleted_after_the_scrub(start_replicas, content, lost_race_count):
+    """No peer has it. Commits precede the collector's first `lost_race_count` transactions."""
+    leader, damaged, _ = await start_replicas(maintenance_interval_seconds=3600)
+    commits, digest = [await leader.append_commit()], compute_digest(content)
+    await damaged.wait_until_complete(1)
+    await damaged.stop()
+    damaged.index.blobs.write_blobs({digest: [content]})
+    flip_byte(damaged.index.blobs.get_path(digest))
+
+    async def commit_first(send_request):
+        if len(commits) <= lost_race_count:
+            commits.append(await leader.append_commit())
+        return await send_request()
+
+    damaged.store.on_transaction = commit_first
+    await damaged.start()
+    await wait_until_async(lambda: not damaged.index.blobs.has_blob(digest))
+    await wait_until_async(lambda: all(map(damaged.has_blobs, commits)))
+    assert len(commits) == 1 + lost_race_count

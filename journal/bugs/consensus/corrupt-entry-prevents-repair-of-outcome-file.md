@@ -1,7 +1,7 @@
 # A corrupt outcome file stayed corrupt if an entry was corrupt too
 
 **Found by** `make acceptance` (`faults-5`, seed 1): the final audit met a file of `history/outcomes` that was still corrupt 12 s after the
-replica had logged its repair.
+replica had logged its repair. A model that wrote none of the code, testing the repair, then showed it on three processes.
 
 **Cause.** Such a file is rebuilt from all entries. The scrub did that before it had replaced the corrupt entries, so the rebuild failed, and nothing
 repeated it before the next read or the next day's scrub. The scenario corrupts files of both kinds at once. That run's disks were not kept,

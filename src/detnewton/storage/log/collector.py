@@ -53,12 +53,22 @@ class GarbageCollector:
         """When each blob of an expired version, or staged copy of an indexed entry, was last identified as such."""
         self._coefficient_digests: set[str] = set()
         self._orphans: dict[str, _OrphanObservation] = {}
+        self._examined_digests: set[str] = set()
+        """The corrupt blobs that a pass has had to keep."""
         self._lock = asyncio.Lock()
         self._local.reclaim_space = self._collect_orphans
 
     async def collect_garbage(self) -> None:
         async with self._lock:
             await self._run_pass()
+
+    async def collect_corrupt_blobs(self) -> None:
+        """Delete those that nothing needs as soon as a scrub has found them. No peer may have a copy for the repair."""
+        if (digests := set(self._archive.corrupt_digests)) - self._examined_digests:
+            async with self._lock:
+                if not await self._run_pass():
+                    return
+        self._examined_digests = digests
 
     async def collect_superseded_uploads(self) -> None:
         """Delete the blobs of a failed commit once it is retried, so that its retries do not fill the disk."""
@@ -82,7 +92,8 @@ class GarbageCollector:
             await asyncio.to_thread(self._index.blobs.begin_collection)  # The pass would omit the recent blobs.
             await self._run_pass(is_disk_full=True)
 
-    async def _run_pass(self, is_disk_full: bool = False) -> None:
+    async def _run_pass(self, is_disk_full: bool = False) -> bool:
+        """Return False if commits have moved the head too often for the garbage to be deleted."""
         blobs = self._index.blobs
         candidates = await asyncio.to_thread(blobs.begin_collection)
         await self._follower.confirm_head()
@@ -94,11 +105,12 @@ class GarbageCollector:
         garbage = self._select_garbage(unreferenced)
         if is_disk_full:
             garbage = unreferenced - self._local.last_upload_digests
-        if garbage and await self._fail_commits_in_flight():
+        if is_collectable := bool(garbage) and await self._fail_commits_in_flight():
             await self._local.run_write(partial(blobs.collect_blobs, (await self._select_unreferenced(garbage))[0]))
         remaining_digests = await asyncio.to_thread(blobs.list_digests)
         self._forget_obsolete(garbage - remaining_digests)
         self.record_bytes = await asyncio.to_thread(lambda: sum(map(blobs.get_size, remaining_digests)))
+        return is_collectable or not garbage
 
     def _delete_superseded_documents(self, candidates: set[str]) -> set[str]:
         """Return the deleted digests. No commit can write them again, so none that is in flight has to fail."""

@@ -242,6 +242,7 @@ class History:
             run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_garbage, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_superseded_uploads, _POLL_INTERVAL_SECONDS),
+            run_periodically("garbage collection", collector.collect_corrupt_blobs, _POLL_INTERVAL_SECONDS),
             run_periodically("unpacking entries", self._unpack_entries, _POLL_INTERVAL_SECONDS),
             run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
             run_periodically("polling the peers", self._start_polls, _POLL_INTERVAL_SECONDS),
