@@ -14,10 +14,10 @@ from typing import NamedTuple
 from urllib.parse import quote, urlencode
 from urllib.request import ProxyHandler, Request, build_opener
 
-import pytest
 from pyarrow import fs
 
 from detnewton.cluster.ports import HOST, PortReservations
+from testing.programs import require_program
 from testing.waiting import wait_until
 
 BUCKET = "clicks"
@@ -69,8 +69,7 @@ def run_gcs_emulator():
 
 @contextmanager
 def run_azure_emulator():
-    if not shutil.which("azurite-blob"):
-        pytest.skip("azurite-blob is not installed")
+    require_program("azurite-blob", shutil.which("azurite-blob"))
     command = ["azurite-blob", "--inMemoryPersistence", "--disableTelemetry", "--skipApiVersionCheck", "--silent"]
     environment = {"AZURITE_ACCOUNTS": f"{_AZURE_ACCOUNT}:{base64.b64encode(_AZURE_KEY).decode()}"}
     fields = {"sp": "rwdlac", "ss": "b", "srt": "sco", "st": "", "se": "2999-01-01", "sip": "", "spr": ""}

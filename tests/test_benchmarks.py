@@ -1,8 +1,10 @@
 """Every program in `benchmarks/` runs at its smallest size. Each checks its own results; no time is compared."""
 
 import contextlib
+import importlib.util
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +14,7 @@ import numpy as np
 import pytest
 
 from detnewton.cluster.ports import PortReservations
+from testing.programs import require_program
 from testing.shards import write_columns
 from testing.waiting import wait_until
 
@@ -129,7 +132,8 @@ def test_benchmark_runs(name, tmp_path):
 
 
 def test_spark_job_runs(tmp_path, monkeypatch):
-    pytest.importorskip("pyspark", reason="benchmarks/spark_job.py needs PySpark and Java, and uses no product code")
+    require_program("PySpark", importlib.util.find_spec("pyspark"))
+    require_program("Java", shutil.which("java"))
     monkeypatch.setenv("SPARK_LOCAL_IP", "127.0.0.1")
     run_benchmark("spark_job", tmp_path)
     assert list(tmp_path.glob("types/*/*.parquet"))

@@ -8,12 +8,13 @@ from pathlib import Path
 
 import pytest
 
+from testing.programs import require_program
+
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
 
 def run_checker(*arguments):
-    if shutil.which(arguments[0]) is None:
-        pytest.skip(f"{arguments[0]} is not on PATH")
+    require_program(arguments[0], shutil.which(arguments[0]))
     result = subprocess.run(arguments, capture_output=True, text=True, cwd=DEPLOY_DIRECTORY)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stderr

@@ -4,10 +4,9 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from detnewton.observability.metrics import CoordinatorMetrics, ReplicaReadings
 from testing.http import send_request
+from testing.programs import require_program
 from testing.prometheus import parse_samples
 from testing.shards import write_shards
 from testing.waiting import wait_until
@@ -93,7 +92,6 @@ def test_running_cluster_exports_every_metric_that_the_alerts_and_docs_name(tmp_
     assert set(re.findall(r"detnewton_\w+", (REPOSITORY / "deploy" / "alerts.yml").read_text())) <= exported_names
     documented_names = set(re.findall(r"`(\w+)", (REPOSITORY / "docs" / "reference.md").read_text()))
     assert {name.removeprefix("detnewton_") for name in exported_names if "_created" not in name} <= documented_names
-    if shutil.which("promtool") is None:
-        pytest.skip("promtool is not on PATH")
+    require_program("promtool", shutil.which("promtool"))
     result = subprocess.run(["promtool", "check", "metrics"], input=text, capture_output=True, text=True)
     assert (result.returncode, result.stderr.strip()) == (0, "")

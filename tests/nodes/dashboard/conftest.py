@@ -2,6 +2,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testing.browser import CHROMIUM_PATH, open_page
+from testing.programs import require_program
 
 expect.set_options(timeout=60_000)
 
@@ -9,8 +10,7 @@ expect.set_options(timeout=60_000)
 @pytest.fixture
 def page():
     """A page that fails the test on a script error, a dialog or a violation of the content security policy."""
-    if CHROMIUM_PATH is None:
-        pytest.skip("Chromium is not on PATH")
+    require_program("Chromium", CHROMIUM_PATH)
     problems = []
     with open_page() as page:
         page.on("pageerror", lambda error: problems.append(error))
