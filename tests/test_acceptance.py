@@ -54,6 +54,22 @@ def alter_entry(record, version, /, **changes):
     alter_answers(record, select_answers(record, "/v1/models"), compute_changes)
 
 
+def repeat_partial_model(record, partial_version, version):
+    coverage = select_answers(record, f"/v1/models/{partial_version}")[0].answer["coverage"]
+    alter_models(record, version, lambda _: {"coverage": coverage})
+    record.faults.clear()
+
+
+def hide_attempts(record, retrain_id):
+    """Every status of the retrain reports attempt 1."""
+
+    def alter_page(page):
+        return {"retrains": [item | {"attempt": 1} if item["id"] == retrain_id else item for item in page["retrains"]]}
+
+    alter_answers(record, select_answers(record, r"/v1/retrains/\w+", id=retrain_id), lambda _: {"attempt": 1})
+    alter_answers(record, [item for item in select_answers(record, "/v1/retrains") if item.method == "GET"], alter_page)
+
+
 def get_final_version(record, snapshot):
     """Return the version of the snapshot's first finished attempt, not that of a follow-up."""
     statuses = select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)
@@ -117,6 +133,9 @@ def generate_altered_records(original):
         ("published_once", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("published_once", lambda r: alter_models(r, follow_ups[0].answer["version"], lambda _: {"coverage": 0.9})),
         ("published_once", lambda r: alter_answers(r, partial_statuses, lambda _: {"attempt": 99})),
+        ("published_once", lambda r: repeat_partial_model(r, partial, follow_ups[0].answer["version"])),
+        ("published_once", lambda r: hide_attempts(r, follow_up_id)),
+        ("rounds_in_sequence", lambda r: hide_attempts(r, follow_up_id)),
         ("outcomes_final", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(replace(window, is_enabled=False))),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(window_without_retrain)),

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -38,6 +39,11 @@ class History:
         # An expired retrain has no settings, and reports attempt 1.
         published = (status for _, status in self.statuses if status["state"] == "published" and status["settings"])
         self.published_attempts = {status["version"]: status["attempt"] for status in published}
+        self.attempt_counts = {
+            retrain_id: max(status["attempt"] for _, status in pairs) if pairs[-1][1]["settings"] else math.inf
+            for retrain_id, pairs in self.statuses_by_id.items()
+        }
+        """The highest attempt number of each retrain, which is unknown once it has expired."""
         self.trained_models = [exchange.answer for exchange in record.exchanges if exchange.path == "model"]
 
     def select(self, method: str, path_pattern: str, statuses: tuple[int | None, ...] = (200,)) -> list[Exchange]:

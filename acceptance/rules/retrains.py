@@ -32,11 +32,35 @@ def check_publications(history: History) -> Checks:
             yield model["converged"] and is_valid_hour, entry
 
 
+def may_repeat_coverage(history: History, partial: Json, model: Json) -> bool:
+    """Return whether the snapshot was submitted again after `partial`, or data that had returned could fail again."""
+    start, end = (history.entries[item["version"]]["committed_at"] for item in (partial, model))
+    is_resubmitted = any(
+        (exchange.body or {}).get("snapshot") == model["snapshot"]
+        and exchange.start < end
+        and (exchange.end > start or exchange.status != 200)
+        for exchange in history.select("POST", "/v1/retrains", (200, 503, None))
+    )
+    # The data may fail during the partial model's last round.
+    start = history.entries.get(partial["version"] - 2, {}).get("committed_at", 0)
+    faults = (fault for fault in history.record.faults if fault.role != "replica")
+    return is_resubmitted or any(start < fault.start < end for fault in faults)
+
+
 def is_follow_up(history: History, partial: Json, model: Json) -> bool:
-    """Return whether `model` is of a later attempt than `partial`, which has missing shards, and covers no less."""
+    """Return whether `model` is of a later attempt than `partial`, which has missing shards, and covers more.
+
+    The rounds show a later attempt even if no client has seen its number. Equal coverage needs a cause.
+    """
     attempts = [history.published_attempts.get(item["version"]) for item in (partial, model)]
-    is_later = partial["version"] < model["version"] and (None in attempts or attempts[0] < attempts[1])
-    return is_later and bool(partial["missing_shards"]) and model["coverage"] >= partial["coverage"]
+    rounds = (history.rounds.get(version, {}) for version in range(partial["version"] + 1, model["version"] + 1))
+    is_restarted = any(
+        (item.get("retrain_id"), item.get("round_number")) == (model["retrain_id"], 1) for item in rounds
+    )
+    if not (is_restarted and (None in attempts or attempts[0] < attempts[1]) and partial["missing_shards"]):
+        return False
+    is_repetition = model["coverage"] == partial["coverage"]
+    return model["coverage"] > partial["coverage"] or (is_repetition and may_repeat_coverage(history, partial, model))
 
 
 def check_single_publication(history: History) -> Checks:
@@ -56,7 +80,7 @@ def check_single_publication(history: History) -> Checks:
             holds = bool(models) and models[-1]["version"] == status["version"]
         else:
             holds = not models or (status.get("follow_up_id") == retrain_id and bool(models[-1]["missing_shards"]))
-        holds &= len(models) <= start_counts[retrain_id]
+        holds &= len(models) <= min(start_counts[retrain_id], history.attempt_counts[retrain_id])
         holds &= all(is_follow_up(history, *pair) for pair in itertools.pairwise(models))
         yield holds, f"{retrain_id} is {status['state']}, published {len(models)}x"
 

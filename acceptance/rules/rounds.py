@@ -8,7 +8,7 @@ from collections.abc import Collection
 import numpy as np
 
 from acceptance.data import Snapshot, generate_weights
-from acceptance.rules.history import Checks, History
+from acceptance.rules.history import Checks, History, Json
 
 
 @functools.cache
@@ -31,6 +31,23 @@ def check_membership(history: History) -> Checks:
         yield listed_shards == snapshot.shard_names, f"round {version} lists {listed_shards}"
 
 
+def is_discarded_follow_up(history: History, summary: Json) -> bool:
+    """Return whether the round starts a follow-up that is superseded or not published, which `attempt` omits."""
+    version, retrain_id = summary["version"], summary["retrain_id"]
+    published_versions = [
+        number
+        for number, entry in history.entries.items()
+        if entry["retrain_id"] == retrain_id and entry["is_published"] and entry["source_version"] is None
+    ]
+    if not published_versions or version <= max(published_versions):
+        return False
+    last_version = version
+    while history.rounds.get(last_version + 1, {}).get("retrain_id") == retrain_id:
+        last_version += 1
+    has_ended = last_version + 1 in history.models or history.models[last_version]["converged"]
+    return bool(history.models[max(published_versions)]["missing_shards"]) and has_ended
+
+
 def check_round_numbers(history: History) -> Checks:
     """A round belongs to its model's retrain, is committed once, and never follows one of a later leader.
 
@@ -40,10 +57,7 @@ def check_round_numbers(history: History) -> Checks:
     for previous, summary in itertools.pairwise(summaries):
         is_same_retrain = previous["retrain_id"] == summary["retrain_id"]
         allowed_numbers = {previous["round_number"] + 1 if is_same_retrain else 1}
-        previous_model = history.models[previous["version"]]
-        # A superseded follow-up is discarded, so `attempt` need not count it.
-        may_be_follow_up = previous_model["converged"] and previous_model["missing_shards"]
-        if history.retrains[summary["retrain_id"]]["attempt"] > 1 or may_be_follow_up:
+        if history.attempt_counts[summary["retrain_id"]] > 1 or is_discarded_follow_up(history, summary):
             allowed_numbers.add(1)
         model = history.models[summary["version"]]
         holds = summary["round_number"] in allowed_numbers and summary["epoch"] >= previous["epoch"]

@@ -23,10 +23,9 @@ def assert_converged(comparisons):
         raise NoConvergenceError(failures[0].description)
 
 
-def list_seeds(seed_count, failure_reasons, marginal_seeds=()):
-    """Whether one of `marginal_seeds` converges depends on the processor's rounding."""
+def list_seeds(seed_count, failure_reasons):
     marks = {
-        seed: pytest.mark.xfail(reason=reason, raises=NoConvergenceError, strict=seed not in marginal_seeds)
+        seed: pytest.mark.xfail(reason=reason, raises=NoConvergenceError, strict=True)
         for seed, reason in failure_reasons.items()
     }
     return [pytest.param(seed, marks=marks.get(seed, ())) for seed in range(seed_count)]
@@ -69,9 +68,12 @@ LASSO_FAILURES = {
 }
 
 
-@pytest.mark.parametrize("seed", list_seeds(len(TAGS) + 2, LASSO_FAILURES, marginal_seeds={7}))
+@pytest.mark.parametrize("seed", list_seeds(len(TAGS) + 2, LASSO_FAILURES))
 def test_the_plain_solver_cannot_improve_a_converged_lasso(seed):
-    assert_converged(compare_lasso(generate_problem(seed), 1e-3))
+    """Seed 7 converges for about two of three penalties, and the processor's rounding decides for which."""
+    problem = generate_problem(seed)
+    for index in range(32 if seed == 7 else 1):
+        assert_converged(compare_lasso(problem, 1e-3 + 1e-6 * index))
 
 
 @pytest.mark.parametrize("seed", list_seeds(4, {0: "a sum of integers beyond 2**53 is rounded on reading"}))

@@ -1,11 +1,20 @@
 """The checker can fail. Each scenario here also runs on the unmodified product, in test_promises.py or test_pool.py."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tests.faults.harness import defects, scenarios
-from tests.faults.harness.checker import Findings, check_fencing, use_cancellation
+from tests.faults.harness.checker import (
+    Findings,
+    check_fencing,
+    check_sequence,
+    count_unexplained_repetitions,
+    use_cancellation,
+)
 from tests.faults.harness.history import History
 from tests.faults.harness.trial import run_trial
+from tests.faults.harness.waiting import wait_until
 
 BROKEN_BUILDS = [
     (defects.remove_duplicate_check, scenarios.repeat_submissions, "P1", "more than once"),
@@ -48,6 +57,15 @@ def test_checker_catches_broken_build(tmp_path, install_defect, scenario, promis
         assert promise in findings.violations["audit"][0]
 
 
+def test_missed_deadline_is_reported_with_the_stacks_of_the_nodes(tmp_path):
+    async def miss_deadline(trial):
+        await wait_until(lambda: False, "an event", timeout_seconds=0)
+
+    assert "an event" in run_trial(tmp_path, miss_deadline).findings.violations["liveness"][0]
+    log = (tmp_path / "nodes.log").read_text()
+    assert "most recent call first" in log and "run_periodically" in log
+
+
 @pytest.mark.parametrize(
     ("attempt", "coverage", "is_violation"),
     [(1, 0.95, True), (0, 0.95, False), (0, 1.0, True), (2, 0.95, False), (2, 1.0, True)],
@@ -64,6 +82,56 @@ def test_only_a_probe_or_a_follow_up_may_repeat_a_round_of_an_earlier_leader(att
     check_fencing(history, entries, dict.fromkeys(entries, 1), findings)
 
     assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation
+
+
+@pytest.mark.parametrize(("request_attempt", "is_violation"), [(1, True), (2, False)])
+def test_restarted_attempt_may_repeat_a_round_of_an_earlier_leader(request_attempt, is_violation):
+    history, findings = History(), Findings()
+    request = {"type": "RoundRequest", "tag": ["retrain", 1, 2, ""], "task": b"", "layout_id": ""}
+    history.record_received("worker", request, {"attempt": request_attempt})
+    summary = {"retrain_id": "retrain", "round_number": 1, "coverage": 1.0}
+    entries = {number: [{"summary": summary | {"epoch": number}, "outcome": None}] for number in (1, 2)}
+
+    check_fencing(history, entries, {1: 1, 2: 2}, findings)
+
+    assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation
+
+
+@pytest.mark.parametrize(("attempt", "round_number", "is_violation"), [(2, 1, False), (1, 3, True), (1, 4, True)])
+def test_round_of_a_partial_models_attempt_may_not_follow_that_model(attempt, round_number, is_violation):
+    """It would be a former leader's commit while its successor runs the follow-up."""
+
+    def build_round(version, attempt, round_number):
+        summary = {"version": version, "retrain_id": "retrain", "round_number": round_number}
+        record = {"summary": summary, "model": {"older_snapshots": []}}
+        return SimpleNamespace(record=record, parent={"attempt": attempt})
+
+    entry = {"model_name": "default", "is_candidate": False, "is_renewal": False, "model": {"coverage": 0.95}}
+    entries = {1: [entry | {"version": 1, "outcome": {"state": "published"}}], 2: [entry | {"version": 2}]}
+    rounds, findings = (build_round(2, attempt, round_number), build_round(1, 1, 3)), Findings()
+
+    check_sequence(entries, *rounds, History(), set(), findings)
+
+    assert bool(findings.violations["P1"]) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("coverages", "probed_attempts", "request_count", "expected_count"),
+    [
+        ([0.95, 1.0], set(), 1, 0),
+        ([0.95, 0.95], set(), 1, 1),
+        ([0.95, 0.95], {1}, 1, 0),
+        ([0.95, 0.95], set(), 2, 0),
+        ([0.95, 0.95, 0.95], {1}, 1, 1),
+        ([0.95, 0.95, 0.95], {2}, 1, 1),
+        ([0.95, 0.95, 0.95], {1, 2}, 1, 0),
+    ],
+)
+def test_each_repetition_of_a_partial_model_needs_a_probe_or_a_request(
+    coverages, probed_attempts, request_count, expected_count
+):
+    models = [{"coverage": coverage} for coverage in coverages]
+    assert count_unexplained_repetitions(models, [1, 2, 3], probed_attempts, request_count) == expected_count
 
 
 @pytest.mark.parametrize(

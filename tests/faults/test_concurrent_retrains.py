@@ -15,9 +15,10 @@ from tests.faults.harness.trial import run_passing_trial, run_trial
 EPISODE_COUNT = 2
 
 
-def test_seeded_faults_violate_no_promise_of_any_model(tmp_path):
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_seeded_faults_violate_no_promise_of_any_model(tmp_path, has_ids):
     async def run_episodes(trial):
-        trial.use_models()
+        trial.use_models(has_ids)
         await trial.run_episodes(itertools.islice(add_speculative_tasks(draw_episodes(7, 3), 7), EPISODE_COUNT))
 
     result = run_passing_trial(tmp_path, run_episodes, seed=7, has_pool=True)

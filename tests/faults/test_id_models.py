@@ -2,21 +2,24 @@
 
 import itertools
 
+import pytest
+
 from detnewton.training.retrain import collector
 from tests.faults.harness import defects, scenarios
 from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
 
 EPISODE_COUNT = 2
-SEED = 4
 
 
-def test_seeded_faults_violate_no_promise(tmp_path):
+@pytest.mark.parametrize(("seed", "has_pool"), [(1, False), (4, True)])
+def test_seeded_faults_violate_no_promise(tmp_path, seed, has_pool):
     async def run_episodes(trial):
         trial.use_ids()
-        await trial.run_episodes(itertools.islice(add_speculative_tasks(draw_episodes(SEED, 3), SEED), EPISODE_COUNT))
+        episodes = add_speculative_tasks(draw_episodes(seed, 3), seed) if has_pool else draw_episodes(seed, 3)
+        await trial.run_episodes(itertools.islice(episodes, EPISODE_COUNT))
 
-    result = run_passing_trial(tmp_path, run_episodes, seed=SEED, has_pool=True)
+    result = run_passing_trial(tmp_path, run_episodes, seed=seed, has_pool=has_pool)
     assert result.findings.counts["published models"] > EPISODE_COUNT and result.history.download_count
 
 

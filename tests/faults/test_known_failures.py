@@ -5,14 +5,18 @@ import contextlib
 import json
 import time
 
+import pytest
+from msgspec.structs import replace
+
 from detnewton import Client
+from detnewton.nodes.worker.host import SplitHost
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.cluster import CLIENT, RELAYS, WORKERS
 from tests.faults.harness.network import PROXY_HOST
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
-from tests.faults.harness.trial import run_passing_trial
+from tests.faults.harness.trial import run_passing_trial, run_trial
 from tests.faults.harness.waiting import wait_until
 from tests.faults.harness.worker_links import MessageFault
 
@@ -171,3 +175,23 @@ def test_leader_that_loses_its_workers_resigns(tmp_path):
             await trial.wait_for_retrains(2)
 
     run_passing_trial(tmp_path, cut_leader_off_from_workers)
+
+
+def corrupt_first_request():
+    start_part, is_first = SplitHost.start_part, iter([True])
+
+    def start_corrupt_part(host, number, request, *arguments):
+        is_corrupt = bool(request.task) and next(is_first, False)
+        start_part(host, number, replace(request, task=b"\xc1") if is_corrupt else request, *arguments)
+
+    SplitHost.start_part = start_corrupt_part
+
+
+@pytest.mark.parametrize("has_pool", [False, True])
+def test_leader_offers_splits_again_after_every_worker_has_failed_to_decode_a_request(tmp_path, has_pool):
+    async def run_retrain(trial):
+        await trial.clients.run_retrain(minimum_coverage=1.0)
+
+    findings = run_trial(tmp_path, run_retrain, has_pool=has_pool, install_defect=corrupt_first_request).findings
+    assert all("DecodeError" in message or "cannot evaluate" in message for message in findings.violations.pop("log"))
+    assert not findings.violations and findings.counts["published models"] == 1

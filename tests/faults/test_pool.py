@@ -54,8 +54,12 @@ def test_part_that_is_repeated_over_the_second_path_counts_once(tmp_path):
     run_passing_trial(tmp_path, block_first_path, has_pool=True)
 
 
-def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
-    """The old process's part is accepted before the restart, and then, in another retrain, just after it."""
+@pytest.mark.parametrize("allows_takeover", [False, True])
+def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path, allows_takeover):
+    """The old process's part is accepted before the restart, and then, in another retrain, just after it.
+
+    With `allows_takeover`, idle workers may get its splits first, and then no second step is offered.
+    """
     worker = POOL[2]
 
     async def restart_after_acceptance(trial):
@@ -79,20 +83,31 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
         """While these are held, no worker is idle, so none evaluates the splits speculatively or takes them over."""
         return node in POOL and node != worker and message["type"] == "Submission"
 
+    def is_withheld(node, message):
+        return scenarios.is_speculative(message) if allows_takeover else is_part_of_another_worker(node, message)
+
+    def is_taken_over(history, part):
+        others = (history.submissions.get((name, tuple(part["tag"])), []) for name in POOL if name != worker)
+        accepted = (item for items in others for item in items if ACCEPTED in history.get_replies(item))
+        return allows_takeover and any(set(item["parts"][0][0]) & set(part["parts"][0][0]) for item in accepted)
+
     async def restart_before_acceptance(trial):
         cluster, counts = trial.cluster, trial.history.rejection_counts
         async with contextlib.AsyncExitStack() as stack, contextlib.AsyncExitStack() as first_process:
-            stack.enter_context(cluster.worker_links.hold_messages(is_part_of_another_worker))
+            stack.enter_context(cluster.worker_links.hold_messages(is_withheld))
             await first_process.enter_async_context(faults.withhold_submissions(cluster, worker))
             retrain_id = await stack.enter_async_context(scenarios.keep_first_round_open(trial))
-            await scenarios.wait_for_first_part(trial, worker, retrain_id)
+            first_part = await scenarios.wait_for_first_part(trial, worker, retrain_id)
             async with faults.kill_node(cluster, worker):
                 links = [part["link"] for part in trial.history.list_submissions(worker, retrain_id)]
                 await wait_until(lambda: not any(link.is_open for link in links), "only a replay can deliver the part")
                 await first_process.aclose()
                 await stack.enter_async_context(faults.disturb_submissions(cluster, MessageFault.REPLAY, 1.0))
                 rejection_count = counts["stale_allocation"]
-            await wait_until(lambda: counts["stale_allocation"] > rejection_count, "the second step is rejected")
+            await wait_until(
+                lambda: counts["stale_allocation"] > rejection_count or is_taken_over(trial.history, first_part),
+                "the second step is rejected",
+            )
         await trial.clients.wait_for_retrain(retrain_id)
 
     async def restart_twice(trial):

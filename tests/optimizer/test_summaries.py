@@ -61,11 +61,20 @@ def test_summary_is_exact_at_its_anchor_and_unbiased_elsewhere(chunk, thinned_sh
     errors = np.array([compute_sums(sample, point) for sample in samples]) - compute_sums(whole, point)
     assert (np.abs(errors.mean(axis=0)) <= 4 * errors.std(axis=0) / len(samples) ** 0.5 + 1e-9).all()
     rare_counts = [np.count_nonzero(sample.block.tiles[:, 1]) for sample in samples]
-    assert np.mean(rare_counts) > 12, "of the 16 rows of the rare column"
+    assert min(rare_counts) >= 14, "of the 16 rows of the rare column, only the 2 lightest are sampled"
     held_out_weight = np.mean([sample.block.held_out_weights.sum() for sample in samples])
     assert held_out_weight == pytest.approx(rows.held_out_weight_sum, rel=0.08)
     row_count = np.mean([summary.stored_row_count for summary in summaries])
-    assert row_count == pytest.approx((thinned_share or 0.2) / 2 * rows.row_count, rel=0.06)
+    assert row_count == pytest.approx((thinned_share or 0.2) / 2 * rows.row_count, rel=0.03)
+
+
+@pytest.mark.parametrize("thinned_share", [None, 0.1])
+def test_summary_keeps_every_row_of_a_rare_column_if_the_weights_are_equal(chunk, thinned_share):
+    weighted_rows, design, model, anchor = chunk
+    rows = build_split_rows(design[:, :-1], weighted_rows.slices[0].block.labels[: len(design)], np.ones(len(design)))
+    summaries = [summarize_chunk((rows, design, model, anchor), seed, thinned_share) for seed in range(60)]
+    samples = [part for summary in summaries for part in (summary.slices[0], summary.check_slice)]
+    assert {np.count_nonzero(sample.block.tiles[:, 1]) for sample in samples} == {16}
 
 
 def test_leverages_and_row_limits_bound_every_row(chunk):
@@ -87,10 +96,11 @@ def test_leverages_and_row_limits_bound_every_row(chunk):
         assert limit / 30 < values[is_uncertain].max() <= 1.001 * limit
 
 
-def test_large_sample_needs_one_read_cold_and_warm():
+@pytest.mark.parametrize("shape", [(600_000, 2), (700_000, 1)], ids=str)
+def test_large_sample_needs_one_read_cold_and_warm(shape):
     driver = Driver(memory_share=0.4)
     for hour in range(2):
-        shards = split_rows(*generate_rows(700_000, 1, seed=hour, intercept=-1, strength=1 + hour / 10), 4)
+        shards = split_rows(*generate_rows(*shape, seed=hour, intercept=-1, strength=1 + hour / 10), 4)
         result = driver.run_retrain(shards)
         assert (result.read_count, result.model.convergence_check) == (1, "sampled")
         assert RoundKind.DETERMINANTAL in result.kinds and result.renewal

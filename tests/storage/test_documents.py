@@ -90,7 +90,7 @@ async def test_documents_are_not_saved_without_a_majority(start_replicas):
 @pytest.mark.parametrize("version_count", [0, 12])
 async def test_documents_survive_the_loss_of_each_disk_in_turn(start_replicas, version_count):
     replicas = await start_replicas()
-    documents = {f"retrain/{index}": str(index).encode() for index in range(40)}
+    documents = {f"retrain/{index}": str(index).encode() for index in range(300)}
     for _ in range(version_count):
         await replicas[0].append_commit()
     await replicas[0].log.save_documents(documents, FENCE)

@@ -97,7 +97,7 @@ def schedule_repair(writer):
     writer.timed_events = [*writer.timed_events, (60, partial(repair_disks, writer))]
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(24))
 def test_every_hour_is_published_with_only_its_final_rows(seed):
     generator, cluster = random.Random(seed), DiskCluster(writer := Writer(seed))
     for hour in range(1, 4):
@@ -197,29 +197,39 @@ def start_retrain_with_lost_files(shards):
     return cluster
 
 
+def list_lost_paths(cluster, shards):
+    registration = cluster.state.registrations[cluster.request.snapshot.name].value
+    return [(registration.shards | registration.unconfirmed_shards)[shard].lost_paths for shard in shards]
+
+
 def test_repeated_request_gives_up_no_lost_file():
-    cluster = start_retrain_with_lost_files(SHARDS[5:9])
+    cluster = start_retrain_with_lost_files(shards := SHARDS[5:9])
     cluster.submit_retrain()
     cluster.run_attempt(timeout=60)
     assert not cluster.retrain.is_finished
+    assert list_lost_paths(cluster, shards) == [(f"{shard}/1",) for shard in shards]
 
 
+@pytest.mark.parametrize("target", [{"model": "other"}, {"publish": False}], ids=["model", "candidate"])
 @pytest.mark.parametrize("lost_count", [1, 4])
-def test_lost_files_stay_lost_for_the_retrains_before_the_request_that_gives_them_up(lost_count):
+def test_lost_files_stay_lost_for_the_retrains_before_the_request_that_gives_them_up(lost_count, target):
     cluster = start_retrain_with_lost_files(shards := SHARDS[5 : 5 + lost_count])
     request, writer = cluster.request, cluster.writer
     assert cluster.retrain.is_finished == (lost_count == 1)
     lost_files = {f"{shard}/1": writer.final_files.pop(f"{shard}/1") for shard in shards}
-    cluster.request = replace(request, model="other")
+    cluster.request = replace(request, **target)
     cluster.submit_retrain()
     cluster.run_attempt()
-    assert cluster.retrain.attempt.state == "published" and cluster.published.model.coverage == 1
+    assert cluster.retrain.attempt.state == ("published" if cluster.request.publish else "candidate")
+    assert not cluster.retrain.attempt.shard_errors
+    assert not cluster.request.publish or cluster.published.model.coverage == 1
     cluster.request = request
     writer.final_files |= lost_files
     if lost_count == 1:
         cluster.execute_command(commands.StartFollowUp(cluster.retrain.id))
     cluster.run_attempt(timeout=60)
     assert cluster.retrain.attempt.shard_errors if lost_count == 1 else not cluster.retrain.is_finished
+    assert list_lost_paths(cluster, shards) == [(f"{shard}/1",) for shard in shards]
 
 
 def test_late_shards_do_not_use_up_max_rounds():

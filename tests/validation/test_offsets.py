@@ -218,6 +218,15 @@ def test_a_first_window_with_an_offset_is_rejected_if_either_half_may_have_the_w
     assert "contradict each other" in violation
 
 
+@expect_known_issue("the other half may have gained clicks instead")
+@pytest.mark.parametrize("lifts", [(-2, 0), (-2, -2, 0, 0)], ids=str)
+def test_a_first_window_with_an_offset_skips_a_half_that_has_lost_most_clicks(lifts):
+    hours = [build_hour(number, lift=lift) for number, lift in enumerate(lifts)]
+    result = Trainer(window=4, offset="offset").run_retrain(hours)
+    actual = result.violations, sorted(result.skipped)
+    check_expectation(actual == ([], [f"hour-{n}" for n, lift in enumerate(lifts) if lift]), actual)
+
+
 @expect_known_issue("the information includes what an offset that corrects for sampling predicts")
 def test_a_first_window_accepts_an_hour_beside_one_whose_sampling_rate_varies():
     hours = [build_hour(n, spread=0.0, sampling_rates=rates) for n, rates in enumerate([(1.0, 0.05), (1.0, 1.0)])]

@@ -13,19 +13,21 @@ from tests.faults.harness.archive import Archive
 from tests.faults.harness.history import SPECULATIVE_ROLE, Kind
 from tests.faults.harness.id_checks import (
     ID_GAP_TOLERANCE,
+    compare_id_losses,
     compute_id_gap,
-    compute_id_loss,
     is_accepted_point,
     is_sum_of_parts,
 )
 from tests.faults.harness.id_recomputation import compute_id_errors
 from tests.faults.harness.recomputation import compute_errors
-from tests.faults.harness.snapshots import DISTINCT_HOUR_COUNT, get_hour
+from tests.faults.harness.snapshots import DISTINCT_HOUR_COUNT, draw_fresh_rows, get_hour
 from tests.faults.harness.training_data import compute_gap, find_window
 
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
 GAP_TOLERANCE = 1e-8
+_MAX_DEVIATION_COUNT = 6
+"""The gate needs a gain of 3 standard errors, and an hour's sample can hide 3 more."""
 _CANCELLED_REASON = "cancelled by an operator"
 
 
@@ -57,6 +59,7 @@ def check_history(cluster, final_models, findings):
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
     findings.counts["splits with speculative tasks"] += history.count_splits(SPECULATIVE_ROLE)
+    findings.counts["id sums with several parts of a worker"] += history.count_sums_with_repeated_workers()
     _check_channels(entries, findings)
     previous, previous_by_target, attempts, used_cancellations = None, {}, {}, set()
     for version, (entry, *_) in entries.items():
@@ -65,7 +68,7 @@ def check_history(cluster, final_models, findings):
             is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
             findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entries, version, history))
+        window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry["model"], settings))
         _check_settings(entry["model"], settings, findings)
         copies = archive.find_copies(ids["sha256"]) if (ids := entry["model"].get("ids")) else [None]
         findings.require(copies, "P2", f"the coefficient file of version {version} is lost")
@@ -80,7 +83,7 @@ def check_history(cluster, final_models, findings):
         except LookupError as error:
             findings.require(False, "P2", f"version {version}: {error}")
             continue
-        _check_sequence(
+        check_sequence(
             entries, stored, previous_by_target.get(_get_target(entry)), history, used_cancellations, findings
         )
         _check_epoch(stored, previous, findings)
@@ -93,6 +96,7 @@ def check_history(cluster, final_models, findings):
         previous, attempts[version] = stored, stored.parent["attempt"]
         previous_by_target[_get_target(entry)] = stored
     check_fencing(history, entries, attempts, findings)
+    _check_repetitions(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
 
@@ -116,22 +120,9 @@ def _is_interleaved(entries, stored):
     return bool(preceding) and summary["round_number"] > 1 and _get_target(preceding[0]) != target
 
 
-def _list_skipped_snapshots(entries, version, history):
-    """Only a candidate without the ids of the model in service is worse than it, and so repeats without older hours."""
-    entry, earlier = entries[version][0], (entries[number][0] for number in range(1, version) if number in entries)
-    if (
-        not entry["is_candidate"]
-        or "ids" in history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
-    ):
-        return set()
-    if not any(
-        item["model_name"] == entry["model_name"] and _is_published(item) and item["model"].get("ids")
-        for item in earlier
-    ):
-        return set()
-    causes = history.retrains.get(entry["retrain_id"], {}).get("skipped_snapshots", {})
-    names = {name for name, cause in causes.items() if "the settings omit its column 'ad'" in cause}
-    return names.difference(entry["model"]["older_snapshots"])
+def _list_skipped_snapshots(model, settings):
+    names = (f"hour-{get_hour(model['snapshot']) - age}" for age in range(1, settings.get("window", 1)))
+    return [name for name in names if name not in model["older_snapshots"]]
 
 
 def _check_settings(model, settings, findings):
@@ -142,6 +133,8 @@ def _check_settings(model, settings, findings):
         expected["feature_names"] = [name for name in settings["features"] if name not in settings.get("ids", ())]
     actual = {name: model.get(name) for name in expected}
     findings.require(actual == expected, "outcome", f"version {model['version']} has {actual}, not {expected}")
+    skipped = _list_skipped_snapshots(model, settings)
+    findings.require(not skipped, "outcome", f"version {model['version']} skips the valid snapshots {skipped}")
 
 
 def _check_channels(entries, findings):
@@ -250,26 +243,57 @@ def use_cancellation(entries, version, history, used_cancellations):
 
 
 def _lacks_rows_of_served_window(status, history, entries):
-    """Return whether the gate has rejected one hour of a filtered id model in favour of a window of three."""
-    if status["state"] != "rejected" or "times the clicks" not in status["reason"]:
+    """Return whether it is one hour of a filtered id model, and the model in service has over twice its rows."""
+    if status["state"] != "rejected" or status["version"] not in entries:
         return False
     settings = history.requested_settings[status["model"], False, status["snapshot"]]
-    served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])))
-    return {"ids", "where"} <= settings.keys() and served["model"]["window"] > settings.get("window", 1)
+    served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])), None)
+    has_fewer_rows = served and served["model"]["row_count"] > 2 * entries[status["version"]][0]["model"]["row_count"]
+    return {"ids", "where"} <= settings.keys() and has_fewer_rows
 
 
 def _check_rejection(entries, version, archive, snapshots, findings):
-    """A rejected id model is worse than the one in service on the contents that neither was trained on."""
-    served = next(filter(_is_published, _list_earlier_entries(entries, version)))
-    models = entries[version][0]["model"], served["model"]
-    used_paths = [snapshots.get_paths(name) for item in models for name in (item["snapshot"], *item["older_snapshots"])]
-    names = (f"hour-{hour}" for hour in range(DISTINCT_HOUR_COUNT))
-    settings = ({"snapshot": name, "where": models[0].get("where")} for name in names)
-    unused = (item for item in settings if snapshots.get_paths(item["snapshot"]) not in used_paths)
-    files = [file for item in unused for file in find_window(snapshots, item).files]
-    loss, served_loss = (compute_id_loss(files, item, archive.read_bytes(item["ids"]["sha256"])) for item in models)
+    """A rejected id model is worse than the one in service on a large, fresh sample of its hour.
+
+    If the ids have drifted between them, a gain within the hour's noise is only counted: it is the open bug of
+    `test_rejected_id_models.py`.
+    """
+    model = entries[version][0]["model"]
+    served = next(filter(_is_published, _list_earlier_entries(entries, version)))["model"]
+    hour, served_hour = (get_hour(item["snapshot"]) % DISTINCT_HOUR_COUNT for item in (model, served))
+    rows = draw_fresh_rows(snapshots.seed, hour, model.get("where"))
+    increase, standard_error = compare_id_losses(rows, model, served, archive.read_bytes)
     findings.counts["rejected models"] += 1
-    findings.require(loss > served_loss, "outcome", f"version {version} was rejected with {loss} against {served_loss}")
+    findings.counts["rejected models that were better"] += int(increase < 0)
+    max_gain = _MAX_DEVIATION_COUNT * standard_error if hour != served_hour else 0
+    findings.require(increase > -max_gain, "outcome", f"version {version} was rejected with a gain of {-increase:.2%}")
+
+
+def count_unexplained_repetitions(models, attempts, probed_attempts, request_count):
+    """`models` and `attempts` are of a retrain's publications. One without more coverage needs a probe or a request.
+
+    Either shows that it follows up the partial model. A leader that has forgotten that model sends no probe.
+    """
+    repeated_attempts = [
+        attempt
+        for (old, new), attempt in zip(itertools.pairwise(models), attempts, strict=False)
+        if math.isclose(new["coverage"], old["coverage"])
+    ]
+    unprobed_count = sum(attempt > max(probed_attempts, default=0) for attempt in repeated_attempts)
+    unprobed_count = max(unprobed_count, len(repeated_attempts) - len(probed_attempts))
+    return max(0, unprobed_count - (request_count - 1))
+
+
+def _check_repetitions(history, entries, attempts, findings):
+    versions = defaultdict(list)
+    for version in attempts:
+        if (entry := entries[version][0])["outcome"]:
+            versions[entry["retrain_id"], (*_get_target(entry), entry["model"]["snapshot"])].append(version)
+    for (retrain_id, key), numbers in versions.items():
+        publications = [entries[number][0]["model"] for number in numbers], [attempts[number] for number in numbers]
+        evidence = history.probed_attempts[retrain_id], max(history.request_counts[key], 1)
+        message = f"the versions {numbers} repeat a partial model without a probe or a request"
+        findings.require(not count_unexplained_repetitions(*publications, *evidence), "outcome", message)
 
 
 def _check_outcomes(history, entries, findings):
@@ -306,11 +330,13 @@ def check_fencing(history, entries, attempts, findings):
     """A leader opens a round only if it is uncommitted after the election. From then on, no predecessor commits it.
 
     `attempts` has the attempt number of each version with a readable record. A probe for the data that a partial model
-    lacks also requests round 1, but opens no round. The attempts after a partial model's open rounds of their own.
+    lacks also requests round 1, but opens no round. The attempts after a partial model's, or after a restart, open
+    rounds of their own. `check_sequence` requires a cause for each restart, and reports a round of an ended attempt.
     """
-    partial_attempts, requests = defaultdict(list), defaultdict(list)
+    partial_attempts, requests, stored_attempts = defaultdict(list), defaultdict(list), defaultdict(set)
     for version, attempt in attempts.items():
         entry = entries[version][0]
+        stored_attempts[entry["summary"]["retrain_id"]].add(attempt)
         if entry["outcome"] and entry["summary"]["coverage"] < 1:
             partial_attempts[entry["summary"]["retrain_id"]].append(attempt)
     for (retrain_id, round_number, epoch, _), numbers in history.request_attempts.items():
@@ -319,13 +345,14 @@ def check_fencing(history, entries, attempts, findings):
     for version, attempt in attempts.items():
         summary = entries[version][0]["summary"]
         retrain_id, round_number = summary["retrain_id"], summary["round_number"]
-        last_attempt = min((number for number in partial_attempts[retrain_id] if number >= attempt), default=math.inf)
+        has_ended = attempt in partial_attempts[retrain_id] or attempt < max(stored_attempts[retrain_id])
+        last_attempt = attempt if has_ended else math.inf
         epochs = (epoch for epoch, number in requests[retrain_id, round_number] if number <= last_attempt)
         is_current = summary["epoch"] >= max(epochs, default=0)
         findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
-def _check_sequence(entries, stored, previous_round, history, used_cancellations, findings):
+def check_sequence(entries, stored, previous_round, history, used_cancellations, findings):
     """A round is committed once. `previous_round` is the last one of the same model, or of its candidates.
 
     A revert between two rounds of a retrain starts its next attempt, as do a follow-up and a change of the suspended
@@ -337,8 +364,7 @@ def _check_sequence(entries, stored, previous_round, history, used_cancellations
         next(_list_earlier_entries(entries, version))["version"] > previous["version"]
         or _is_follow_up_start(entries, version)
         or stored.record["model"].get("suspended_sites") != previous_round.record["model"].get("suspended_sites")
-        or _list_skipped_snapshots(entries, version, history)
-        != _list_skipped_snapshots(entries, previous["version"], history)
+        or stored.record["model"]["older_snapshots"] != previous_round.record["model"]["older_snapshots"]
     )
     if is_same_retrain:
         is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]

@@ -99,8 +99,13 @@ class Clients:
         body = {"snapshot": snapshot or self._cluster.snapshots.create_snapshot(unreadable_shards), **settings}
         key = body.get("model", DEFAULT_MODEL), not body.get("publish", True), body["snapshot"]
         self._history.requested_settings[key] = body
+
+        def send_body():
+            self._history.request_counts[key] += 1
+            return self.fetch_json(self._choose_replica(), "/v1/retrains", body)
+
         created = await wait_until(
-            lambda: self.fetch_json(self._choose_replica(), "/v1/retrains", body),
+            send_body,
             f"a replica accepts the retrain of {body['snapshot']}",
             _READ_INTERVAL_SECONDS,
             _RETRAIN_TIMEOUT_SECONDS,

@@ -56,6 +56,12 @@ class History:
     """The final status of each retrain, by id."""
     requested_settings: dict[tuple, dict] = field(default_factory=dict)
     """The body of each submitted retrain, by (model, is_candidate, snapshot)."""
+    request_counts: Counter = field(default_factory=Counter)
+    """How often each of `requested_settings` was sent."""
+    probed_attempts: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By retrain id: its highest attempt number at each assignment of a probe for its missing data."""
+    highest_attempts: Counter = field(default_factory=Counter)
+    """By retrain id, of the assignments so far."""
     cancellations: dict[str, int] = field(default_factory=dict)
     """By retrain id: `highest_version` when its cancellation was sent."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
@@ -110,6 +116,11 @@ class History:
         tasks = ((item["request_digest"], Task(*task)) for item in allocations for task in item["tasks"])
         return len({(digest, task.split_index) for digest, task in tasks if task.role == role})
 
+    def count_sums_with_repeated_workers(self):
+        """Count the relays' id sums that include several parts of one worker."""
+        sums = (item["contributions"] for items in self.submissions.values() for item in items if item["id_sums"])
+        return sum(len({worker for worker, *_ in parts}) < len(parts) for parts in sums)
+
     def list_submissions(self, node_name, retrain_id):
         groups = (items for (node, tag), items in self.submissions.items() if (node, tag[0]) == (node_name, retrain_id))
         return [message for messages in groups for message in messages]
@@ -125,6 +136,11 @@ class History:
             self.request_attempts[tuple(message["tag"])].add(assignment.get("attempt", 1))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
             self.layout_ids[tuple(message["tag"])] = layout
+        elif message["type"] == "Assignment":
+            retrain_id, attempt = message["retrain_id"], message.get("attempt", 1)
+            self.highest_attempts[retrain_id] = max(self.highest_attempts[retrain_id], attempt)
+            if attempt == 0:
+                self.probed_attempts[retrain_id].add(self.highest_attempts[retrain_id])
         elif message["type"] == "Allocation" and message["worker"] == node_name:
             self.allocations[node_name, layout].append(message | {"epoch": assignment.get("epoch")})
         elif message["type"] == "Rejection":

@@ -72,14 +72,24 @@ def compute_id_gap(files, model, content):
     return compute_objective(dataset, model["l2"], point, model["intercept"]) / optimum - 1
 
 
-def compute_id_loss(files, model, content):
-    """Return the log-loss on the selected rows of `files`. An id that the model lacks adds 0."""
-    paths, coefficients = [file.path for file in files], decode_coefficients(model, content)
-    cells = read_dataset(paths, [field["name"] for field in model["encoding"]["id_fields"]]).features
-    offsets = [sum(coefficients.get((i, _compute_key(int(value))), 0) for i, value in enumerate(row)) for row in cells]
-    weights = np.concatenate([file.weights * file.is_selected for file in files])
-    dataset = replace(read_dataset(paths, model["feature_names"]), weights=weights, offsets=np.array(offsets))
-    return compute_objective(dataset, 0, model["coefficients"], model["intercept"])
+def compute_row_losses(frame, model, content):
+    """Return the log-loss of each row of `frame`. An id that the model lacks adds 0."""
+    coefficients = decode_coefficients(model, content)
+    margins = frame[model["feature_names"]].to_numpy(float) @ model["coefficients"] + model["intercept"]
+    for index, field in enumerate(model["encoding"]["id_fields"]):
+        values, inverse = np.unique(frame[field["name"]], return_inverse=True)
+        margins += np.array([coefficients.get((index, _compute_key(int(value))), 0) for value in values])[inverse]
+    return np.logaddexp(0, margins * (1 - 2.0 * frame["label"].to_numpy()))
+
+
+def compare_id_losses(frame, model, served_model, read_bytes):
+    """Return the relative increase of the loss on `frame`, and its standard error on as many rows as `model` has."""
+    losses, served_losses = (
+        compute_row_losses(frame, item, read_bytes(item["ids"]["sha256"])) for item in (model, served_model)
+    )
+    weights = frame["weight"].to_numpy(float)
+    increases = (losses - served_losses) * weights / (served_losses * weights).mean()
+    return increases.mean(), increases.std() / model["row_count"] ** 0.5
 
 
 @lru_cache(maxsize=8)

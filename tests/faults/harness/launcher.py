@@ -3,11 +3,16 @@
 The fork server imports this module once, so a node starts without importing or compiling anything.
 """
 
+import asyncio
 import ctypes
+import faulthandler
+import gc
 import multiprocessing
 import os
 import resource
 import shutil
+import signal
+import sys
 import threading
 import time
 
@@ -35,11 +40,27 @@ def run_node(node, config, control, log_connection, install_defect):
     threading.Thread(target=_exit_with_harness, daemon=True).start()
     _install_clock_offsets(control)
     _install_disk_usage()
+    _install_stack_dump()
     if install_defect:
         install_defect()
     install_transaction_shield(control)
     install_breakpoints(control)
     node.run(config)
+
+
+def _install_stack_dump():
+    """SIGUSR1 writes the stack of every thread to the log, and then, unless the main thread hangs, of every task."""
+
+    def print_tasks(*_):
+        for task in [item for item in gc.get_objects() if type(item) is asyncio.Task and not item.done()]:
+            locations, coroutine = [], task.get_coro()
+            while frame := getattr(coroutine, "cr_frame", None):
+                locations.append(f"{frame.f_code.co_qualname}:{frame.f_lineno}")
+                coroutine = coroutine.cr_await
+            sys.stderr.write(f"task of process {os.getpid()}: {' > '.join(locations)}\n")
+
+    signal.signal(signal.SIGUSR1, print_tasks)
+    faulthandler.register(signal.SIGUSR1, chain=True)
 
 
 def _exit_with_harness():

@@ -67,6 +67,9 @@ class NodeProcess:
     def terminate(self):
         send_signal(self.list_processes()[:1], signal.SIGTERM)
 
+    def dump_stacks(self):
+        send_signal(self.list_processes()[:1], signal.SIGUSR1)
+
     def pause(self):
         self.is_paused = True
         send_signal(self.list_processes()[:1], signal.SIGSTOP)

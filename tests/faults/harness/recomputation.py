@@ -86,18 +86,24 @@ class _Replay:
         state, errors = self._stored.result["optimizer"], [0.0]
         parent = self._points.state
         chain = [*map(Point.decode, filter(None, [parent["accepted"]])), *self._points.chain]
-        known_points = list({point.round_number: point for point in chain}.values())
-        known_points += map(Point.decode, filter(None, [parent.get("summary_phase", {}).get("exact_point")]))
+        known_points = {point.round_number: point for point in chain}
+        if self._returns_to_exact_point():
+            exact_points = map(Point.decode, filter(None, [parent["summary_phase"].get("exact_point")]))
+            known_points = {point.round_number: point for point in exact_points}
         for point in map(Point.decode, filter(None, [state["accepted"], *state["points"]])):
-            # A round on summaries measures its base's loss again, whereas `exact_point` keeps the first one.
-            copies = (item for item in known_points if item.round_number == point.round_number)
-            errors.append(min((_compare_points(point, expected) for expected in copies), default=math.inf))
+            expected = known_points.get(point.round_number)
+            errors.append(_compare_points(point, expected) if expected else math.inf)
         for pair, expected in zip(map(Pair.decode, state["pairs"][::-1]), self._points.pairs[::-1], strict=False):
             errors.append(compute_relative_error(pair.step, expected.step))
             errors += [
                 compute_relative_error(change, expected.changes[group]) for group, change in pair.changes.items()
             ]
         return max(errors)
+
+    def _returns_to_exact_point(self):
+        """Return whether a round on sampled rows plans other rows, with which only the last exact sums compare."""
+        state, source = self._stored.result["optimizer"], self._task.get("summary_query", {}).get("source", "files")
+        return source != "files" and not state["points"] and state.get("summary_phase", {}).get("source") != source
 
     def _build_transform(self):
         """Return F."""

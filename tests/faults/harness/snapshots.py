@@ -1,6 +1,9 @@
 """Hourly snapshots with Zipf-sized regional shards, sample weights and an uncentred column."""
 
+from functools import cache
+
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 from scipy.special import expit
 
@@ -23,6 +26,7 @@ _COUNTRY_SHARES = {2: 0.0, 3: 0.02, SHARD_COUNT - 1: 0.95}
 _LARGEST_ROW_COUNT = 12_000
 _FEATURE_COUNT = 8
 DISTINCT_HOUR_COUNT = 6
+_FRESH_ROW_FACTOR = 12
 
 
 def get_site(index):
@@ -46,7 +50,7 @@ class Snapshots:
         self.hour_count = 0
         self.row_factor = 1
         """Multiplies the rows that `write_contents` writes."""
-        self._seed = seed
+        self.seed = seed
         self.write_contents()
         for root in self._disks:
             root.mkdir(parents=True)
@@ -56,9 +60,9 @@ class Snapshots:
         for hour in range(DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
-                columns = _build_columns(self._seed, hour, index, index % region_count, self.row_factor)
-                ids = _build_id_columns(self._seed, hour, index, columns["label"]) if has_ids else {}
-                others = _build_model_columns(self._seed, hour, index, columns) if has_models else {}
+                columns = _build_columns(self.seed, hour, index, index % region_count, self.row_factor)
+                ids = _build_id_columns(self.seed, hour, index, columns["label"]) if has_ids else {}
+                others = _build_model_columns(self.seed, hour, index, columns) if has_models else {}
                 write_columns(path, columns | ids | others)
 
     def create_snapshot(self, unreadable_shards=()):
@@ -83,6 +87,18 @@ class Snapshots:
         return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
 
 
+@cache
+def draw_fresh_rows(seed, hour, where):
+    """Return a large sample of the selected rows of an hour with ids. No file has any of them."""
+    frames = []
+    for index in range(SHARD_COUNT):
+        columns = _build_columns(seed, hour % DISTINCT_HOUR_COUNT, index, index % SITE_COUNT, _FRESH_ROW_FACTOR, (3,))
+        columns |= _build_id_columns(seed + 1, hour % DISTINCT_HOUR_COUNT, index, columns["label"])
+        frames.append(pa.table(columns | _build_model_columns(seed + 1, hour, index, columns)).to_pandas())
+    frame = pd.concat(frames)
+    return frame[ROW_FILTERS[where](frame)] if where else frame
+
+
 def _build_id_columns(seed, hour, shard_index, labels):
     """Ads are nested in campaigns, and each hour and each shard has some of its own."""
     generator = np.random.default_rng((seed, hour, shard_index, 1))
@@ -104,10 +120,10 @@ def _build_model_columns(seed, hour, shard_index, columns):
     }
 
 
-def _build_columns(seed, hour, shard_index, region_index, row_factor):
+def _build_columns(seed, hour, shard_index, region_index, row_factor, extra_seed=()):
     region_generator = np.random.default_rng((seed, region_index))
     means, scales = region_generator.normal(0, 0.7, _FEATURE_COUNT), region_generator.lognormal(0, 0.6, _FEATURE_COUNT)
-    generator = np.random.default_rng((seed, hour, shard_index))
+    generator = np.random.default_rng((seed, hour, shard_index, *extra_seed))
     row_count = row_factor * _LARGEST_ROW_COUNT // (shard_index + 1)
     features = means + scales * generator.standard_normal((row_count, _FEATURE_COUNT))
     coefficients = 0.3 * np.cos(np.arange(_FEATURE_COUNT) + 0.05 * hour)

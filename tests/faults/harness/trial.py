@@ -22,6 +22,7 @@ from tests.faults.harness.waiting import LivenessError, wait_until
 
 _POLL_INTERVAL_SECONDS = 0.05
 _CONCURRENT_READ_COUNT = 64
+_STACK_DUMP_SECONDS = 0.3
 
 
 @dataclass(frozen=True)
@@ -206,6 +207,10 @@ def run_trial(
             except* LivenessError as errors:
                 cluster.log_event(f"liveness violation: {errors.exceptions}")
                 findings.require(False, "liveness", "; ".join(map(str, errors.exceptions)))
+                for node in cluster.nodes.values():
+                    cluster.log_event(f"the stacks of {node.name} follow")
+                    node.dump_stacks()
+                    await asyncio.sleep(_STACK_DUMP_SECONDS)
             finally:
                 await trial.stop_clients()
         return trial

@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from detnewton.training.retrain import copies
+from testing.commands import run_command
 from testing.deployment import run_deployment, run_node
 from testing.listings import create_files
+from testing.reference import compute_model_gap
 from testing.retrains import run_retrain
 from testing.shards import build_columns
 from testing.snapshot_files import write_file, write_manifest
-from testing.waiting import wait_until_async
+from testing.waiting import wait_until, wait_until_async
 from tests.nodes.coordinator.idle_leader import run_leader
 
 SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
@@ -40,6 +42,27 @@ def test_failed_snapshot_enters_the_next_window_after_a_repair_on_its_workers_di
         status = retrain_two_snapshots(client, "hour-2")
         assert status.state == "published", status.reason
         assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
+
+
+def test_snapshot_enters_the_next_window_after_its_conflicting_copies_are_repaired(tmp_path):
+    """The root has only the markers. The designated worker defines the shard, so the standby's copy is never used."""
+    for name in ("primary", "standby"):
+        write_hours(tmp_path / name)
+    create_files(tmp_path / "data", "hour-1/_SUCCESS", "hour-2/_SUCCESS")
+    write_file(path := tmp_path / "standby/hour-1/part/0.parquet", build_columns(seed=0))
+    workers = [["--name", "part", "--data-directory", tmp_path / "primary"]]
+    config = "--config", tmp_path / "deployment.toml"
+    with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
+        assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
+        with run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "standby"):
+            wait_until(lambda: len(client.get_status().workers) == 2)
+            first = retrain_two_snapshots(client, "hour-1")
+            assert first.state == "published", first.reason
+            assert compute_model_gap(client.get_model(), [tmp_path / "primary/hour-1/part/0.parquet"]) <= 1e-8
+            write_file(path, build_columns(seed=1))
+            status = retrain_two_snapshots(client, "hour-2")
+            assert status.state == "published", status.reason
+            assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
 
 
 @pytest.mark.parametrize("is_repaired", [True, False])

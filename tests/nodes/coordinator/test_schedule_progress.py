@@ -12,6 +12,7 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.nodes.coordinator.inputs import series, storage_timeout
 from detnewton.nodes.coordinator.leadership import schedule
 from detnewton.readers.errors import DataUnavailableError
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until, wait_until_async
 from tests.nodes.coordinator.idle_leader import run_leader, run_step_at
 
@@ -61,6 +62,12 @@ async def test_schedule_names_the_snapshot_that_it_ignores_after_a_rename(run_du
     names, causes = await run_due_times([*own_names, *other_names])
     assert names == own_names
     assert f"{other_names[-1]!r} is ignored" in causes[-1] and "set snapshot_pattern" in causes[-1]
+
+
+@expect_known_issue("a backfill or another model's new series looks the same")
+async def test_schedule_follows_renamed_snapshots(run_due_times):
+    names, _ = await run_due_times(["hour-1", "hour-2", *DATED_NAMES])
+    check_expectation(names[-1] == DATED_NAMES[-1], names)
 
 
 async def test_pattern_of_another_counter_needs_allow_older(run_due_times):

@@ -195,7 +195,9 @@ def test_pending_retrain_outlasts_a_full_queue(cluster, write_snapshot):
     client = cluster.client
     cluster.pause_node(get_worker_name(cluster))
     pending_id = client.submit_retrain("hour-2", model="other")
-    candidate_ids = [client.submit_retrain("hour-1", publish=False, l2=1.0 + index) for index in range(32)]
+    candidate_ids = [client.submit_retrain("hour-1", publish=False, l2=1.0 + index) for index in range(100)]
+    with pytest.raises(DetnewtonError, match="100 retrains of model 'default' are queued"):
+        client.submit_retrain("hour-1", publish=False, l2=0.5)
     assert pending_id in [item.id for item in client.list_retrains(limit=1)]
     write_snapshot("hour-2")
     wait_until(lambda: not client.get_retrain(pending_id).reason.startswith("waiting for the snapshot"))

@@ -135,6 +135,24 @@ def test_buffers_of_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatc
     wait_until(lambda: list_loaded_splits() == list(range(8)))
 
 
+def test_load_that_has_given_up_its_buffers_probes_its_file(tmp_path, monkeypatch, reads):
+    """It stalls in its checks, and then sees no other reader. Without a probe, several such loads can all hang."""
+    check_batch_bytes, gate, probes = pipeline_module.check_batch_bytes, threading.Event(), []
+
+    def check_slowly(*arguments, **options):
+        gate.wait(60)
+        return check_batch_bytes(*arguments, **options)
+
+    stall_files(monkeypatch, reads, 0, hangs_at_start=False)
+    monkeypatch.setattr(pipeline_module, "check_batch_bytes", check_slowly)
+    monkeypatch.setattr(pipeline_module, "probe_split", lambda *arguments: probes.append(arguments))
+    pipeline = start_pipeline(write_sources(tmp_path, [100]))
+    wait_until(lambda: pipeline.get_states() and any(load.has_released_parser_bytes for load in [*pipeline._loads]))
+    gate.set()
+    wait_until(lambda: pipeline.get_states()[0].summary)
+    assert probes
+
+
 @HANG_CASES
 def test_buffers_of_hung_files_do_not_block_the_other_profiles(
     tmp_path, monkeypatch, reads, hung_count, hangs_at_start

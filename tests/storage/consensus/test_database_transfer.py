@@ -12,10 +12,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from detnewton.config.consensus import ConsensusTimeouts
+from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusTimeouts
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparison
 from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
+from detnewton.storage.consensus.etcd.placeholders import parse_evicted_name
 from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, open_etcd_store
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery import runner
@@ -32,6 +33,7 @@ from tests.storage.consensus.databases import (
     write_setting,
     write_until_snapshot,
 )
+from tests.storage.consensus.members import list_voters
 from tests.storage.consensus.replica_set import RequestError
 
 RETAINED_ENTRY_COUNT = 5000
@@ -158,6 +160,34 @@ def test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead(start
         process.resume()
 
     check_setting(replicas, "cb")
+
+
+def wait_for_eviction(replicas, name):
+    (replicas.directory / f"{name}.exempt").unlink()
+    wait_until(lambda: name in {parse_evicted_name(voter["peerURLs"][0]) for voter in list_voters(replicas, "a")})
+
+
+@pytest.mark.parametrize("is_evicted_first", [False, True])
+def test_evicted_member_serves_no_damaged_database(start_replica_set, is_evicted_first):
+    """It is evicted before it can receive a copy, or while its paused supervisor has not verified the copy."""
+    replicas = start_replica_set(timeouts=replace(LOCAL_TIMEOUTS, eviction=2))
+    for name in "abc":
+        replicas.exempt_from_eviction(name)
+    write_setting(replicas, "abc")
+    supervisor_c, member_c = pause_replica(replicas, "c")
+    asyncio.run(write_until_log_is_cut(replicas, "ab"))
+    own_inode = get_database_path(replicas, "c").stat().st_ino
+    if not is_evicted_first:
+        member_c.resume()
+        wait_until(lambda: get_database_path(replicas, "c").stat().st_ino != own_inode)
+    damage_database(replicas, "c", "other_value")
+    wait_for_eviction(replicas, "c")
+
+    for process in [supervisor_c, member_c] if is_evicted_first else [supervisor_c]:
+        process.resume()
+
+    assert collect_values(replicas, "abc", 5) <= {CURRENT_VALUE}
+    check_setting(replicas, "cab")
 
 
 @pytest.mark.parametrize("disk", ["empty", "old", "moved"])
