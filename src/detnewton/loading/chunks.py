@@ -201,8 +201,11 @@ class ChunkSummary:
     """The rounding of these three, and `byte_count`, depend on the other models that share the tiles."""
     conventions: frozenset[Convention] = field(compare=False)
     """They include those of the chunks of its files that were loaded earlier."""
+    has_impression_counts: bool = False
     unselected_row_count: int = 0
     unselected_weight_sum: float = 0.0
+    gate_hash: int = 0
+    """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -220,6 +223,7 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
         click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
+        has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
     )
 
 
@@ -239,12 +243,17 @@ class ChunkRoles:
         self.id_blocks: Sequence[IdBlock] = ()
         self.id_hashes = b""
 
-    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray) -> ChunkSummary:
+    def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray, corrections: np.ndarray | None) -> ChunkSummary:
         """Add to `rows`, which have the features and `arrays`, and return their summary."""
         segments, blocks = self.chunk.segments, [part.block for part in rows.slices]
         rows.set_selection(self._is_selected)
+        digest = xxhash.xxh3_64()
         for column in self._segment_columns:
             rows.add_segment_column(column)
+            digest.update(repr(column.names).encode() + column.codes.tobytes())
+        if corrections is not None:
+            rows.set_corrections(corrections)
+            digest.update(corrections.tobytes())
         for block in self.id_blocks:
             rows.add_id_block(block)
         if not segments[0].plan.allows_missing:
@@ -258,9 +267,11 @@ class ChunkRoles:
             training_weight_sum=math.fsum(part.weight_sum for part in rows.slices),
             squared_weight_sum=rows.squared_weight_sum,
             click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
+            has_impression_counts=rows.has_impression_counts,
             conventions=self.chunk.collect_conventions(),
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],
+            gate_hash=digest.intdigest(),
         )
 
 
