@@ -1,5 +1,6 @@
 """Speculative tasks and repeated parts in a pool. Every trial is also checked against all promises."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -137,7 +138,8 @@ def test_leader_fails_while_speculative_tasks_run(tmp_path, stage):
     assert run_complete_trial(tmp_path, fail_leaders_during_speculative_tasks).findings.counts["leader changes"] >= 2
 
 
-def test_paused_worker_returns_with_a_stale_allocation(tmp_path):
+@pytest.mark.parametrize("pause_seconds", [0, 6])
+def test_paused_worker_returns_with_a_stale_allocation(tmp_path, pause_seconds):
     """Its splits get other primaries. It returns in a later round, and answers it for the splits that it had."""
 
     async def pause_and_resume_owner(trial):
@@ -148,14 +150,15 @@ def test_paused_worker_returns_with_a_stale_allocation(tmp_path):
             async with contextlib.AsyncExitStack() as pause:
                 async with trial.stop_leader_at(Stage.ROUND_CLOSED):
                     await pause.enter_async_context(faults.pause_node(cluster, POOL[2]))
-                    # Round 3 stays open without this worker's answer.
-                    stack.enter_context(cluster.worker_links.hold_messages(is_third_answer_of_last_worker))
+                    stack.enter_context(cluster.worker_links.hold_messages(is_third_answer_of_only_reader))
                 await trial.wait_for_versions(2)
+                await asyncio.sleep(pause_seconds)
             await wait_until(lambda: history.rejection_counts["stale_allocation"], "the stale answer is rejected")
         await trial.clients.wait_for_retrain(retrain_id)
 
-    def is_third_answer_of_last_worker(node, message):
-        return node == POOL[-1] and message["type"] == "Submission" and message["tag"][1] == 3
+    def is_third_answer_of_only_reader(node, message):
+        """Round 3 stays open without it. Speculative tasks would replace any other worker's answer."""
+        return node in RESTRICTED_READERS[SHARDS[-1]] and message["type"] == "Submission" and message["tag"][1] == 3
 
     run_complete_trial(tmp_path, pause_and_resume_owner)
 

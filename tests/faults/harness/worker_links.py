@@ -38,8 +38,8 @@ class WorkerLinks:
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
         self._held = defaultdict(list)
-        self._assignments = {}
-        """The last message that has started or ended one, by (node name, slot)."""
+        self._assignments = defaultdict(dict)
+        """The current ones, by node name and slot."""
         self._hold_predicates = []
         self._withheld = []
         """(node name, message, function that delivers it), in the order of sending."""
@@ -59,11 +59,13 @@ class WorkerLinks:
 
     def record_assignment(self, node_name, message):
         """Return whether `message` changes the node's assignment. A standby connection repeats the current one."""
-        if not message["type"].startswith("Assignment"):
-            return False
-        key = node_name, message.get("slot")
-        previous, self._assignments[key] = self._assignments.get(key), message
-        return message != previous
+        previous = dict(assignments := self._assignments[node_name])
+        if message["type"] == "Assignment":
+            assignments[message["slot"]] = message
+        elif message["type"] == "AssignmentCleared":
+            for slot in previous.keys() - set(message.get("remaining_slots", ())):
+                del assignments[slot]
+        return assignments != previous
 
     def is_withheld(self, node_name, message):
         return any(predicate(node_name, message) for predicate in self._hold_predicates)
