@@ -15,7 +15,6 @@ from detnewton.evaluation.predictions import score_file
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.feature_names import find_feature_names, select_schema_files
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.loading import load_shard
 from tests.datasets.rows import encode_table, generate_table, train_model, write_files
 
@@ -34,10 +33,21 @@ def test_pattern_needs_a_match_in_only_one_file(tmp_path, wide_index):
     assert find_names(tmp_path, 100, wide_index, features=("*", "c"), missing="indicator") == ["a", "b", "c"]
 
 
-@pytest.mark.parametrize("wide_index", [0, 99, pytest.param(77, marks=expect_known_issue("32 schemas are merged"))])
+@pytest.mark.parametrize("wide_index", [0, 99])
 def test_column_of_one_small_file_becomes_a_feature(tmp_path, wide_index):
     names = find_names(tmp_path, 100, wide_index, missing="indicator")
-    check_expectation(names == ["a", "b", "c"], names)
+    assert names == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("role_options", [[], ["--categorical", "b*"], ["--ids", "b*"]])
+def test_column_that_no_sampled_file_has_becomes_a_feature(tmp_path, role_options):
+    rows = pa.table({"a": np.sin(np.arange(40)), "b": np.arange(40) % 3, "label": np.arange(40) % 2})
+    contents = dict.fromkeys((f"{index:03}.csv" for index in range(100)), encode_table(rows, "csv"))
+    contents["077.csv"] = encode_table(rows.append_column("b2", rows["label"])[:20], "csv")
+    model = train_model(tmp_path, write_files(tmp_path / "hour", contents), "--missing", "indicator", *role_options)
+    assert (model.row_count, model.coverage) == (3980, 1)
+    margins = model.compute_margins({"a": [0, 0], "b": [0, 0], "b2": [0, 1]})
+    assert margins[0] < margins[1]
 
 
 @pytest.mark.parametrize("setting", ["exclude", "features", "categorical", "ids", "bucket"])
@@ -82,3 +92,18 @@ def test_first_window_keeps_the_hours_that_precede_a_column(
         write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(table), "_SUCCESS": b""})
     model = train_model(tmp_path, tmp_path / "hour-3", "--window", 4, "--missing", "indicator", *role_options)
     assert model.row_count == 3000 * expected_hour_count
+
+
+@pytest.mark.parametrize("options", [["--ids", "ad,site"], ["--ids", "ad", "--exclude", "site"]])
+def test_cross_has_no_id_in_a_file_that_lacks_one_of_its_columns(tmp_path, options):
+    indices = np.arange(600)
+    rows = pa.table({"a": np.sin(indices), "ad": indices % 5, "site": indices % 3, "label": indices % 7 < 3})
+    contents = {"0.parquet": encode_table(rows.drop_columns("site")), "1.parquet": encode_table(rows)}
+    hour = write_files(tmp_path / "hour", contents)
+    model = train_model(tmp_path, hour, "--missing", "indicator", "--cross", "ad:site", *options)
+    assert (model.row_count, len(model.get_id_arrays()["ad:site"][0])) == (1200, 15)
+
+
+def test_cross_of_a_column_that_no_file_has_is_refused(tmp_path):
+    with pytest.raises(InputError, match="column 'd' is missing"):
+        find_names(tmp_path, 5, 4, missing="indicator", cross=("a:d",))
