@@ -1,26 +1,21 @@
 """Open bugs of the readers: damage that is not detected, and memory that is not reserved."""
 
-import multiprocessing
-import re
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.cache.pipeline import SplitPipeline
 from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.readers.tables import count_rows
 from testing.known_issues import check_expectation, expect_known_issue
-from testing.split_sources import build_source, scan_sources
+from testing.split_sources import build_source
 from tests.readers.buckets import upload_source
-from tests.readers.long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
+from tests.readers.long_texts import MEMORY_LIMIT
 
 pytestmark = pytest.mark.usefixtures("isolate_client")
 
@@ -73,18 +68,3 @@ def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(t
     with suppress(InputError):
         byte_count = check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["v"])
         check_expectation(False, f"accepted with a reservation of {byte_count} bytes")
-
-
-def measure_resident_bytes(path):
-    """Return the peak resident size of this process, after it has read or refused the file."""
-    scan_sources(SplitPipeline(MEMORY_LIMIT, 1, lambda: None), [build_source(path)])
-    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
-
-
-@expect_known_issue("a footer is parsed whole, without a reservation")
-def test_footer_of_300000_column_chunks_stays_within_the_memory_limit(tmp_path):
-    columns = dict.fromkeys(["label", *(f"x{index}" for index in range(999))], np.arange(600) % 2 / 1)
-    pq.write_table(pa.table(columns), path := tmp_path / "a.parquet", row_group_size=2)
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        peak_byte_count = executor.submit(measure_resident_bytes, path).result()
-    check_expectation(peak_byte_count <= MEMORY_LIMIT + DOCUMENTED_OVERHEAD_BYTES, peak_byte_count)

@@ -1,8 +1,11 @@
 """The matrices of a model with many features count towards a worker's memory limit."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
 
@@ -45,13 +48,13 @@ def test_recurring_identifiers_are_refused_only_if_their_matrices_do_not_fit(tmp
     assert scan_identifiers(pipeline, tmp_path / "a.parquet", 4094, 100) == 100
 
 
-def test_method_without_local_steps_is_not_refused_and_keeps_its_rows(tmp_path):
+def test_method_without_local_steps_is_refused_only_for_its_fewer_matrices(tmp_path):
     source = build_source(write_columns(tmp_path / "a.parquet", build_columns(100, 1) | {"id": np.arange(100)}))
     pipeline = SplitPipeline(400 * 10**6, 2, lambda: None)
-    capacity = pipeline.estimate_capacity()
-    pipeline.allocate_splits({0: source}, build_identifier_columns(2000), ["hour"], has_local_steps=False)
-    assert pipeline.estimate_capacity() == capacity
-    assert sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))) == 100
+    for category_count, row_count in (2000, 100), (4094, 0):
+        pipeline.allocate_splits({0: source}, build_identifier_columns(category_count), ["hour"], has_local_steps=False)
+        assert sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))) == row_count
+    assert "4096 features need at least" in str(pipeline.get_states()[0].failure.error)
 
 
 def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
@@ -121,11 +124,11 @@ def test_models_that_may_fit_are_accepted(feature_count, memory_limit):
 def test_matrices_are_reserved_in_full_or_refused(memory_limit):
     with suppress(MemoryLimitError):
         check_matrix_bytes(columns := build_identifier_columns(2000), memory_limit)
-        byte_count = estimate_matrix_bytes([columns], 2)
+        byte_count = estimate_matrix_bytes([(columns, True)], 2)
         check_expectation(byte_count <= MAX_MATRIX_SHARE * memory_limit, byte_count)
 
 
-@pytest.mark.parametrize("l1", [0.0, pytest.param(1e-4, marks=expect_known_issue("only local steps have an estimate"))])
+@pytest.mark.parametrize("l1", [0.0, 1e-4])
 def test_rows_leave_memory_for_the_hessians(l1):
     """One Hessian of 4,000 features takes 128 MB."""
     spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(l1=l1))
@@ -135,4 +138,19 @@ def test_rows_leave_memory_for_the_hessians(l1):
     pipeline = SplitPipeline(4 * 10**9, 2, lambda: None)
     capacity = pipeline.estimate_capacity()
     pipeline.allocate_splits({}, build_identifier_columns(4000), ["hour"], has_local_steps=has_local_steps)
-    check_expectation(pipeline.estimate_capacity() < capacity, capacity)
+    assert pipeline.estimate_capacity() < capacity / 2
+
+
+def measure_freed_bytes(category_count):
+    """Return the resident memory that remains of 20 freed matrices of 8 MB, between which others stay in use."""
+    SplitPipeline(4 * 10**8, 2, lambda: None).allocate_splits({}, build_identifier_columns(category_count), ["hour"])
+    np.ones(2 * 10**6)  # glibc raises its threshold to the size of a freed mapping.
+    byte_count, matrices = psutil.Process().memory_info().rss, [np.ones(10**6) for _ in range(40)]
+    del matrices[::2]
+    return psutil.Process().memory_info().rss - byte_count - 20 * 8 * 10**6
+
+
+@pytest.mark.parametrize(("category_count", "is_released"), [(100, False), (1000, True)])
+def test_freed_matrices_release_their_pages_if_the_estimate_does_not_fit(category_count, is_released):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        assert (executor.submit(measure_freed_bytes, category_count).result() < 5 * 10**7) == is_released

@@ -37,4 +37,4 @@ and for all files of the split. The same model found `lbfgs` refused for 2,000 f
 local Newton steps, so they now apply only to methods that take those.
 
 **Still open.** Between the two estimates, the worker accepts the model and can exceed its limit, which an expected failure shows. Refusing by
-the upper one would refuse models that fit. Methods without local steps reserve nothing for their matrices. The estimates were measured with one site, and each further site adds a matrix.
+the upper one would refuse models that fit. [Later work](../workers/freed-matrices-exceed-memory-limit.md) has narrowed that range. The estimates were measured with one site, and each further site adds a matrix.

@@ -12,6 +12,8 @@ MAX_MATRIX_SHARE = 0.75
 """Of the memory limit. The rest holds rows and read buffers."""
 _MIN_MATRIX_COUNT, _MAX_MATRIX_COUNT = 20, 52
 """The measured range of a retrain's peak, in float64 matrices: Hessians, factors, messages and freed heap memory."""
+_MIN_POOLED_MATRIX_COUNT, _MAX_POOLED_MATRIX_COUNT = 8, 26
+"""The same without local steps, for which a worker factorizes no estimate of its own."""
 _THREAD_MATRIX_COUNT = 2
 """The Hessians of the slices that wait to be added up."""
 _CONCURRENT_MATRIX_COUNT = 16
@@ -26,29 +28,39 @@ def _count_bytes(columns: ColumnKey, matrix_count: int) -> int:
     return matrix_count * 8 * (len(columns.feature_names) + 1) ** 2
 
 
-def estimate_matrix_bytes(retrains: Sequence[ColumnKey], thread_count: int) -> int:
-    """Return an upper estimate of what the matrices of concurrent `retrains` take of the limit."""
-    *others, largest = sorted(_count_bytes(columns, 1) for columns in retrains) or [0]
-    byte_count = largest * (_MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count)
-    return max(byte_count + _CONCURRENT_MATRIX_COUNT * sum(others) - _OVERHEAD_BYTES // 2, 0)
+def estimate_matrix_bytes(retrains: Sequence[tuple[ColumnKey, bool]], thread_count: int) -> int:
+    """Return an upper estimate of what the matrices of concurrent `retrains` take of the limit.
+
+    Each has its columns, and whether it has local steps.
+    """
+    byte_counts = [0]
+    for columns, has_local_steps in retrains:
+        count = (_MAX_MATRIX_COUNT if has_local_steps else _MAX_POOLED_MATRIX_COUNT) - _CONCURRENT_MATRIX_COUNT
+        byte_counts.append(_count_bytes(columns, count + _THREAD_MATRIX_COUNT * thread_count))
+    byte_count = max(byte_counts) + sum(_count_bytes(columns, _CONCURRENT_MATRIX_COUNT) for columns, _ in retrains)
+    return max(byte_count - _OVERHEAD_BYTES // 2, 0)
 
 
 def estimate_model_bytes(allocations: Collection[SlotAllocation], thread_count: int) -> int:
     """Return what the matrices and the id vectors of `allocations` take of the limit."""
-    retrains = [item.columns for item in allocations if item.has_local_steps and item.is_open and item.columns]
+    retrains = [(item.columns, item.has_local_steps) for item in allocations if item.is_open and item.columns]
     vector_byte_count = _VECTOR_FACTOR * sum(item.vector_byte_count for item in allocations)
     return estimate_matrix_bytes(retrains, thread_count) + vector_byte_count
 
 
-def compute_required_memory_limit(columns: ColumnKey) -> int:
+def _count_min_bytes(columns: ColumnKey, has_local_steps: bool) -> int:
+    return _count_bytes(columns, _MIN_MATRIX_COUNT if has_local_steps else _MIN_POOLED_MATRIX_COUNT)
+
+
+def compute_required_memory_limit(columns: ColumnKey, has_local_steps: bool = True) -> int:
     """Return the smallest limit that holds the lower estimate of the matrices."""
-    return math.ceil((_count_bytes(columns, _MIN_MATRIX_COUNT) - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
+    return math.ceil((_count_min_bytes(columns, has_local_steps) - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
 
 
-def check_matrix_bytes(columns: ColumnKey, memory_limit: int) -> None:
+def check_matrix_bytes(columns: ColumnKey, memory_limit: int, has_local_steps: bool = True) -> None:
     """Raise `MemoryLimitError` if even the lower estimate does not fit, so that no model that might is refused."""
-    if (required_memory_limit := compute_required_memory_limit(columns)) > memory_limit:
-        byte_count = _count_bytes(columns, _MIN_MATRIX_COUNT)
+    if (required_memory_limit := compute_required_memory_limit(columns, has_local_steps)) > memory_limit:
+        byte_count = _count_min_bytes(columns, has_local_steps)
         features = group_feature_names(columns.feature_names, columns.encoding)
         name = max(features, key=lambda name: len(features[name]))
         count = len(features[name])
@@ -67,7 +79,8 @@ def find_vector_error(vector_byte_count: int, memory_limit: int, read_byte_count
     row_byte_count = max(read_byte_count, (1 - MAX_MATRIX_SHARE) * memory_limit)
     if not byte_count or byte_count + row_byte_count <= memory_limit + _OVERHEAD_BYTES:
         return None
-    required_memory_limit = math.ceil((byte_count + read_byte_count - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
+    share = 1 / 2 if read_byte_count else MAX_MATRIX_SHARE  # A read's chunk grows with the limit, up to half of it.
+    required_memory_limit = math.ceil((byte_count + read_byte_count - _OVERHEAD_BYTES) / share)
     subject = f" beside {read_byte_count / 1e6:.0f} MB for a batch of rows" if read_byte_count else ""
     return MemoryLimitError(
         f"the vectors of the model's ids need {byte_count / 1e6:.0f} MB{subject}, which is too much for "

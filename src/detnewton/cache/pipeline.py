@@ -47,9 +47,10 @@ from detnewton.cache.split_cache import (
     SplitCache,
     count_split_bytes,
     get_row_key,
+    set_mapped_allocation,
     trim_heap,
 )
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.splits import SplitSize
 from detnewton.loading.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, Segment, summarize_split
 from detnewton.loading.probes import (
@@ -212,13 +213,16 @@ class SplitPipeline:
         self._other_buffer_byte_count = 0
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._compactor = Compactor(self._cache)
-        self._is_starting_scans = False
+        self._is_starting_scans = self._is_reservation_clipped = False
         self._reserve_matrices()
 
     def _reserve_matrices(self) -> None:
         """Also reserve the id vectors, and leave the rest of the limit to the cache."""
         byte_count = estimate_model_bytes(self._allocations.values(), self.thread_count)
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
+        if (is_clipped := byte_count > MAX_MATRIX_SHARE * self.memory_limit) != self._is_reservation_clipped:
+            self._is_reservation_clipped = is_clipped
+            set_mapped_allocation(is_clipped)  # The estimate includes freed heap memory, which is thus avoided.
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
         self._row_capacity = limit - self._reserve_byte_count
@@ -287,7 +291,7 @@ class SplitPipeline:
         """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
         `snapshots` is the window of `slot`. Cached splits outside every slot's window give up their memory first.
-        The matrix estimates apply only if `has_local_steps`, because other methods can need far fewer matrices.
+        Methods without `has_local_steps` need fewer matrices.
         """
         with self._condition:
             allocation = self._get_allocation(slot)
@@ -712,8 +716,8 @@ class SplitPipeline:
         return _Load(members, self._owners, parser_byte_count, split.has_passed_checks, sibling)
 
     def _has_matrix_memory(self, allocation: SlotAllocation) -> bool:
-        columns = allocation.columns if allocation.has_local_steps else None
-        return columns is None or compute_required_memory_limit(columns) <= self.memory_limit
+        columns, has_local_steps = allocation.columns, allocation.has_local_steps
+        return columns is None or compute_required_memory_limit(columns, has_local_steps) <= self.memory_limit
 
     def _list_competing_loads(self, split: PipelineSplit) -> list[_Load]:
         return [load for load in self._loads if (owner := load.owner) and owner.priority <= split.priority]
@@ -814,10 +818,10 @@ class SplitPipeline:
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=list(set().union(*inputs, *(get_role_columns(key.settings) for key in keys))),
-                min_required_limit=compute_required_memory_limit(cached.key.columns) if has_local_steps else 0,
+                min_required_limit=compute_required_memory_limit(cached.key.columns, has_local_steps),
             )
-        if has_local_steps:  # Last, so that the limit in its error also holds the batches.
-            check_matrix_bytes(cached.key.columns, self.memory_limit)
+        # Last, so that the limit in its error also holds the batches.
+        check_matrix_bytes(cached.key.columns, self.memory_limit, has_local_steps)
         with self._condition:
             reads = self._list_unprobed_reads()
             byte_count = max(byte_count, cached.batch_byte_count)
@@ -1326,6 +1330,8 @@ def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
 def _diagnose_failure(cached: CachedSplit, reader: SplitReader, error: Exception) -> LoadFailure | None:
     """Return the failure of a load that served only `cached`, or None if its files must be read again to decide."""
     source = reader.source
+    if isinstance(error, MemoryLimitError):
+        return LoadFailure(error, SplitSize())
     if cached.summary and isinstance(error, InputError):
         error = DataUnavailableError(f"{error}; an earlier read of its rows succeeded")
     if source.may_have_corrupt_response(error) and not cached.has_decoding_error:

@@ -25,8 +25,10 @@ from detnewton.optimizer.summaries.rows import SummarizedRows
 from detnewton.readers.system_memory import is_memory_scarce
 
 _MAX_UNTRIMMED_BYTES = 16 * 2**20
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 """From glibc's malloc.h."""
+_MIN_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD = 2**20, 32 * 2**20
+"""The maximum is the one to which glibc raises the threshold by itself, with twice that for trimming."""
 
 FileKey = tuple[str, int, str, int, int]
 
@@ -312,6 +314,13 @@ class SplitCache:
 def limit_heap_arenas() -> None:
     """Make new threads use the main arena, because `trim_heap` cannot release the top of any other."""
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+def set_mapped_allocation(is_enabled: bool) -> None:
+    """While it is enabled, large arrays return their pages when they are freed. That is slower, and saves a third."""
+    threshold, library = _MIN_MMAP_THRESHOLD if is_enabled else _MAX_MMAP_THRESHOLD, ctypes.CDLL(None)
+    library.mallopt(_M_MMAP_THRESHOLD, threshold)
+    library.mallopt(_M_TRIM_THRESHOLD, 2 * threshold)
 
 
 def trim_heap() -> None:

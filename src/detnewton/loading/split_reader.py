@@ -5,7 +5,7 @@ import heapq
 import itertools
 import math
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -52,7 +52,7 @@ from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
-from detnewton.readers.parquet.pages import may_have_large_pages
+from detnewton.readers.parquet.pages import measure_chunks
 from detnewton.readers.roles import RoleReader
 from detnewton.readers.row_ranges import read_split_spans, slice_span
 from detnewton.readers.stores.direct_io import bypass_page_cache
@@ -92,6 +92,10 @@ _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
 _MAX_EXEMPT_BATCH_SHARE = 0.75
 """Reserved instead for batches that are admitted only because of `BatchSizes.exempt_byte_count`."""
+_FOOTER_OVERHEAD_BYTES = 230 * 10**6
+"""What a reading process leaves of the documented overhead. A footer beyond it and the limit is certain not to fit."""
+_MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE = 16 * 2**20, 1 / 64
+"""A parsed footer below either fits in the overhead or in the limit's reserve."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -221,7 +225,7 @@ def check_batch_bytes(
     def measure_file(file: DataFile) -> BatchSizes:
         if file.is_splittable:
             names = numeric_names if _is_measurable(file) else ()
-            return _measure_file_pages(file, source.split, categorical_names, names, report_progress)
+            return _measure_file_pages(file, source.split, categorical_names, names, report_progress, memory_limit)
         return _measure_file_batches(file, report_progress)
 
     sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
@@ -233,6 +237,17 @@ def check_batch_bytes(
         * (size.peak_byte_count > _PARSER_BYTES)
         for file, size in zip(source.files, sizes, strict=True)
     ]
+    footer_byte_counts = [size.footer_byte_count for size in sizes]
+    if (footer_byte_count := max(footer_byte_counts)) > memory_limit + _FOOTER_OVERHEAD_BYTES:
+        source.verify_whole_files()
+        file = source.files[int(np.argmax(footer_byte_counts))]
+        required_memory_limit = max(footer_byte_count - _FOOTER_OVERHEAD_BYTES, *required_limits, min_required_limit)
+        raise MemoryLimitError(
+            f"file {file.path}: its footer needs {footer_byte_count / 1e6:.0f} MB, which is too much for "
+            f"memory_limit={memory_limit / 1e6:.0f}MB: write larger row groups, or raise --memory-limit to "
+            f"{math.ceil(required_memory_limit / 1e6)}MB",
+            required_memory_limit,
+        )
     if required_limits[index := int(np.argmax(required_limits))] > memory_limit:
         source.verify_whole_files()
         file, required_memory_limit = source.files[index], max(required_limits[index], min_required_limit)
@@ -246,9 +261,11 @@ def check_batch_bytes(
         )
     max_byte_count = max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES)
     needs_exemption = any(size.exempt_byte_count and size.peak_byte_count > max_byte_count for size in sizes)
+    is_footer_reserved = footer_byte_count > max(_MAX_UNRESERVED_FOOTER_BYTES, _UNRESERVED_FOOTER_SHARE * memory_limit)
     memory_limit -= matrix_byte_count
     # The first batch of a packed file is read while the last one of the previous file is referenced.
     byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
+    byte_count += footer_byte_count * is_footer_reserved
     total_byte_count = sum(size.total_byte_count for size in sizes)
     if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
         byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
@@ -269,14 +286,20 @@ def _measure_file_pages(
     categorical_names: Sequence[str],
     numeric_names: Sequence[str],
     report_progress: Callable[[], None],
+    memory_limit: int,
 ) -> BatchSizes:
-    """Columns with large pages are decoded one at a time. Return zeros for invalid content."""
-    byte_counts = [0]
+    """Columns with large pages are decoded one at a time. Return zeros for invalid content.
+
+    A footer that is too large for `memory_limit` is not parsed, so its pages are not measured.
+    """
+    byte_counts, footer_byte_count = [0], 0
     if categorical_names or numeric_names:
         with suppress(InputError), translate_read_errors(f"file {file.path}"):
-            if not may_have_large_pages((tail := read_tail(file))[-measure_footer(file, tail) :]):
+            tail = read_tail(file)
+            footer_byte_count, may_have_large_pages = measure_chunks(tail[-measure_footer(file, tail) :])
+            if not may_have_large_pages or footer_byte_count > memory_limit + _FOOTER_OVERHEAD_BYTES:
                 report_progress()
-                return BatchSizes()
+                return BatchSizes(footer_byte_count=footer_byte_count)
             table = open_stored_table(msgspec.structs.replace(file, tail=tail), DETECTED_DIALECT)
             vector_names = {name.rpartition("[")[0] for name in (*categorical_names, *numeric_names) if "[" in name}
             text_names, other_names = (
@@ -288,7 +311,7 @@ def _measure_file_pages(
                 byte_counts.append(layout.measure_numeric_pages(row_groups, other_names - text_names, report_progress))
                 byte_counts += (layout.measure_text_pages(row_groups, name, report_progress) for name in text_names)
         report_progress()
-    return BatchSizes(max(byte_counts))
+    return BatchSizes(max(byte_counts), footer_byte_count=footer_byte_count)
 
 
 def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
@@ -554,34 +577,34 @@ def _fetch_schema(file: DataFile) -> DataFile:
 
 
 class Schema:
-    """A cache key that is equal for files with the same columns."""
+    """`key` is equal for files with the same columns. Caches keep only that, because `table` holds its footer."""
 
     def __init__(self, table: TableFile) -> None:
         self.table = table
-        self._key = (
+        self.key = (
             table.schema.serialize().to_pybytes(),
             table.is_text,
             tuple(table.vector_types),
             *table.sparse_lengths.items(),
         )
 
-    def __hash__(self) -> int:
-        return hash(self._key)
 
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, Schema) and self._key == other._key
+def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
+    if not (results := _get_correction_cache(schema.key, corrections)):
+        results.append(select_readable_corrections(schema.table, corrections))
+    return results[0]
 
 
 @lru_cache(maxsize=8)
-def _select_corrections(schema: Schema, corrections: tuple[Correction, ...]) -> tuple[Correction, ...]:
-    return select_readable_corrections(schema.table, corrections)
+def _get_correction_cache(_schema_key: Hashable, _corrections: tuple[Correction, ...]) -> list[tuple[Correction, ...]]:
+    return []
 
 
 def plan_columns(
     schema: Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
 ) -> ColumnPlan:
     with _PLAN_LOCK:
-        plans, key = _get_plan_cache(schema), (settings, feature_names, encoding)
+        plans, key = _get_plan_cache(schema.key), (settings, feature_names, encoding)
         if (plan := plans.get(key)) is None:
             if len(plans) >= _MAX_PLAN_COUNT:
                 del plans[next(iter(plans))]
@@ -590,7 +613,7 @@ def plan_columns(
 
 
 @lru_cache(maxsize=8)
-def _get_plan_cache(_schema: Schema) -> dict[object, ColumnPlan]:
+def _get_plan_cache(_schema_key: Hashable) -> dict[object, ColumnPlan]:
     return {}
 
 

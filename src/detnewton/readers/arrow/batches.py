@@ -110,6 +110,8 @@ class BatchSizes(NamedTuple):
     """Of all record batches, if they are compressed."""
     exempt_byte_count: int = 0
     """The part of `peak_byte_count` that causes no refusal: see `_EXEMPT_STORED_BYTES`."""
+    footer_byte_count: int = 0
+    """Of a parsed Parquet footer, beside `peak_byte_count`."""
 
 
 class BatchMetadata(NamedTuple):

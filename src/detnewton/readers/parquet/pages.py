@@ -27,6 +27,8 @@ _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,),
 _PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
 """Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
 _MIN_CHUNK_METADATA_BYTES = 8
+_PARSED_CHUNK_BYTES = 1500
+"""Measured: what Arrow's metadata and the page decoder's jobs take for each column chunk of a file."""
 _DICTIONARY_PAGE = 2
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
@@ -323,12 +325,16 @@ def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator
         start += header_size + int(headers[0, 2])
 
 
-def may_have_large_pages(footer: bytes) -> bool:
-    """If not, `ParquetLayout` measures no page. This is much faster than opening the file with Arrow."""
+def measure_chunks(footer: bytes) -> tuple[int, bool]:
+    """Return the memory of the parsed footer, and whether `ParquetLayout` may find large pages.
+
+    This is much faster than opening the file with Arrow, and takes little memory.
+    """
     sizes = _read_records(
         np.frombuffer(footer, np.uint8), _CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
     )
-    return not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
+    may_have_large_pages = not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
+    return _PARSED_CHUNK_BYTES * len(sizes), may_have_large_pages
 
 
 def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:

@@ -83,7 +83,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     expected_fingerprint_snapshots: list[str] = msgspec.field(default_factory=list, name="authority_snapshots")
     """Those with `Catalog.has_expected_fingerprints`. A copy of them is hashed only when it is loaded."""
     has_local_steps: bool = True
-    """Whether workers may be asked for their own Newton steps, for whose matrices they reserve memory."""
+    """Whether workers may be asked for their own Newton steps, for which they reserve more matrices."""
 
 
 class Columns(msgspec.Struct, frozen=True, array_like=True):
