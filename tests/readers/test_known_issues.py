@@ -1,7 +1,5 @@
 """Open bugs of the readers: damage that is not detected, and memory that is not reserved."""
 
-from contextlib import suppress
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -53,7 +51,6 @@ def test_emptied_remote_part_is_refused(bucket, name):
     check_complete_or_refused(bucket.uri, 80)
 
 
-@expect_known_issue("only the first page of a remote chunk is measured")
 def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket, monkeypatch):
     """The first three pages have only null vectors. The fourth has 240 MB."""
     monkeypatch.setattr("detnewton.loading.split_reader._MEASURED_REMOTE_FILE_BYTES", 0)
@@ -65,6 +62,5 @@ def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(t
     with pytest.raises(InputError, match=r"the pages of its columns need 24\d MB"):
         check_batch_bytes(build_source(path), MEMORY_LIMIT, [], numeric_names=["v"])
     source = upload_source(bucket, path)
-    with suppress(InputError):
-        byte_count = check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["v"])
-        check_expectation(False, f"accepted with a reservation of {byte_count} bytes")
+    with pytest.raises(InputError, match=r"the pages of its columns need 24\d MB"):
+        check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["v"])

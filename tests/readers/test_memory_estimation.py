@@ -100,8 +100,8 @@ def test_many_small_remote_batches_are_measured_with_few_requests(
         ("local", (1, 1000)),
         ("local", (1, 1, 1000, 1)),
         ("remote", (1000, 1)),
-        pytest.param("remote", (1, 1000), marks=SAMPLED_REMOTE_FILE),
-        pytest.param("remote", (1, 1, 1000, 1), marks=SAMPLED_REMOTE_FILE),
+        ("remote", (1, 1000)),
+        ("remote", (1, 1, 1000, 1)),
     ],
     indirect=["create_source"],
 )

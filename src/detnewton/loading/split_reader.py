@@ -308,6 +308,8 @@ def _measure_file_pages(
             )
             if spans := [span.pages for span in read_split_spans(table, [], split) if span.pages]:
                 layout, row_groups = spans[0].layout, [index for pages in spans for index in pages.row_groups]
+                # A page takes up to twice its size, so those of a smaller chunk cannot cause a refusal.
+                layout.max_sampled_chunk_size = max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES) / 2
                 byte_counts.append(layout.measure_numeric_pages(row_groups, other_names - text_names, report_progress))
                 byte_counts += (layout.measure_text_pages(row_groups, name, report_progress) for name in text_names)
         report_progress()

@@ -65,6 +65,8 @@ class ParquetLayout:
     metadata: pq.FileMetaData
     leaf_indexes: dict[str, list[int]]
     field_paths: dict[str, FieldPath] = field(default_factory=dict)
+    max_sampled_chunk_size: float = math.inf
+    """Above it, every page of a remote chunk is measured."""
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
     _null_counts: np.ndarray | None = None
@@ -137,6 +139,7 @@ class ParquetLayout:
         """Yield the pages of each chunk above `min_size` bytes.
 
         Each header of a remote file takes a serial request, so the largest chunk's first page stands for the others.
+        That does not apply to a chunk above `max_sampled_chunk_size`.
         """
         self.get_jobs()
         if self._uncompressed_sizes is None:
@@ -146,6 +149,12 @@ class ParquetLayout:
         for row, column in indexes[:max_count]:
             yield list(itertools.islice(self._read_pages(row_groups[row], leaves[column], min_size), max_count))
             report_progress()
+        for row, column in () if self.file.is_local else np.argwhere(sizes > self.max_sampled_chunk_size):
+            pages = []
+            for page in self._read_pages(row_groups[row], leaves[column], int(self.max_sampled_chunk_size)):
+                pages.append(page)
+                report_progress()
+            yield pages
 
     def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
         """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""
