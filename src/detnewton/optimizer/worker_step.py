@@ -127,7 +127,6 @@ class WorkerStep:
             source = (source_id, reference_blob, task.kind, task.row_source, task.frame.penalty.l2.tobytes())
             is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
             if is_check or not is_usable or (task.is_hessian_new and source != self._hessian_source):
-                self._hessian, self._hessian_key, self._solvers = None, (), {}  # Their memory serves the new ones.
                 hessian_sum = LocalHessianSum(model, task, row_count)
                 error_sum = SamplingErrorSum(model, hessian_sum.builder, task.candidates[0]) if is_check else None
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
@@ -166,7 +165,6 @@ class WorkerStep:
         if self._model is not None and reference_blob == self._reference_blob:
             model = self._model.change_frame(frame)
         else:
-            self._model, self._solvers = None, {}
             model = CurvatureModel(frame, decode_value(reference_blob, Reference) if reference_blob else None)
         if model is not self._model:
             self._model, self._reference_blob, self._solvers = model, reference_blob, {}
