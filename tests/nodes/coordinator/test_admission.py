@@ -10,7 +10,7 @@ import pytest
 
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import TimingSettings
-from detnewton.nodes.coordinator.retrains.admission import AdmissionRequest, MemoryAdmission
+from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, MemoryRequest
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.drivers import Drivers
 from detnewton.nodes.coordinator.retrains.runner import RetrainRunner
@@ -27,7 +27,7 @@ class Retrains:
         self.admission, self.requests, self._stacks = admission, {}, {}
 
     async def open_request(self, number, priority=0):
-        self.requests[number], self._stacks[number] = AdmissionRequest(priority, number), AsyncExitStack()
+        self.requests[number], self._stacks[number] = MemoryRequest(priority, number), AsyncExitStack()
         await self._stacks[number].enter_async_context(self.admission.open_request(self.requests[number]))
 
     async def close_request(self, number):

@@ -13,7 +13,7 @@ _HYSTERESIS_SHARE = 0.1
 
 
 @dataclass(eq=False)
-class AdmissionRequest:
+class MemoryRequest:
     priority: int
     submitted_at: float
     is_admitted: asyncio.Event = field(default_factory=asyncio.Event)
@@ -27,12 +27,12 @@ class MemoryAdmission:
     """The highest priority goes first, and then the earliest submission. One retrain is always admitted."""
 
     def __init__(self) -> None:
-        self._requests: list[AdmissionRequest] = []
+        self._requests: list[MemoryRequest] = []
         self._limits: dict[str, int] = {}
         """By worker: its last `WorkerProgress.max_retrain_count` since the retrains were last all delayed or ended."""
 
     @asynccontextmanager
-    async def open_request(self, request: AdmissionRequest) -> AsyncIterator[None]:
+    async def open_request(self, request: MemoryRequest) -> AsyncIterator[None]:
         self._requests.append(request)
         self._update_requests()
         try:
@@ -41,7 +41,7 @@ class MemoryAdmission:
             self._requests.remove(request)
             self._update_requests()
 
-    def set_delayed(self, request: AdmissionRequest, is_delayed: bool) -> None:
+    def set_delayed(self, request: MemoryRequest, is_delayed: bool) -> None:
         if is_delayed != request.is_delayed:
             request.is_delayed = is_delayed
             self._update_requests()

@@ -31,7 +31,7 @@ from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
-from detnewton.nodes.coordinator.retrains.admission import AdmissionRequest, MemoryAdmission
+from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, MemoryRequest
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
@@ -70,9 +70,7 @@ class RetrainRunner:
         self._driver = driver
         self._on_commit = on_commit
         self._admission = admission
-        self._admission_request = AdmissionRequest(
-            term.config.get_priority(*retrain.target), retrain.attempt.submitted_at
-        )
+        self._admission_request = MemoryRequest(term.config.get_priority(*retrain.target), retrain.attempt.submitted_at)
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
