@@ -4,10 +4,12 @@
 
 **Symptom.** With 2,000 features and a limit of 600 MB, a worker peaked at 1,206 MB, where 1,000 MB are documented.
 
-**Cause.** A quarter of that was freed matrices that the heap kept. A worker also held its last Hessian, reference and factors while it built the next.
+**Cause.** A quarter of that was freed matrices that the heap kept.
 
-**Fix.** It frees those first. While the upper estimate of its matrices and vectors exceeds their share of the limit, it maps arrays above 1 MiB separately, so that freeing one
-returns its pages. The case above then peaked at 914 MB without the earlier freeing, and 1,500 features, two of them collinear, peak at 632 MB under 400 MB.
+**Fix.** While the upper estimate of a worker's matrices and vectors exceeds their share of the limit, it maps arrays above 1 MiB separately, so that freeing one
+returns its pages. The case above then peaks at 914 MB, and 1,500 features, two of them collinear, peak at 628 MB under 400 MB.
+
+**Failed attempt.** Freeing the last Hessian, reference and factors before building the next left the peak at 913 MB, so it was undone.
 
 **Open.** The collinear case takes 25 matrices' worth, and a worker refuses only if 20 do not fit, so a limit within about 50 bytes times the squared feature count of a refusal
 can still be exceeded. Whether a retrain needs those matrices shows only in its rounds. `test_matrices_are_reserved_in_full_or_refused` remains an expected failure.

@@ -8,12 +8,14 @@
 
 **Fix.** Twice the bytes of each request's vectors come out of the limit, with the matrices and up to 3/4 of it. The factor is an estimate. A request now states that size.
 If the vectors exceed that share and the 230 MB that the libraries leave of the overhead, the worker does not fetch them. It refuses its splits with the
-`--memory-limit` that they need, and a worker with that limit takes them over. The case above now peaks at 437 MB in both hours.
+`--memory-limit` that they need, and a worker with that limit takes them over. The case above now peaks at 437 MB in both hours, and publishes
+without that worker's 1% of the rows. The advised limit has a margin: the exact one, 594 MB, was refused in a second run, whose vectors were 0.3% larger.
 
 **Failed attempt.** Refusing after the download gave the same peak as before.
 
 **Open.** The vectors of several retrains are checked one at a time. If their sum does not fit, it exceeds the limit until the leader has
 [suspended some](many-models-beyond-memory-hardly-advance.md), and for as long as one of them is delayed. A leader or a relay of release 0.5.0 does not pass the size on.
+The advice covers the request that was refused. A warm hour needs about twice as much as a cold one, and so can be refused again.
 
 **Tests.** `test_vectors_take_the_memory_of_rows` and `test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need` in `tests/nodes/worker/test_model_memory.py`,
 and `test_worker_fetches_no_vector_of_a_request_that_it_refuses`.

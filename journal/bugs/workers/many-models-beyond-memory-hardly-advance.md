@@ -11,7 +11,7 @@ The leader runs only the smallest such count, by priority and then by submission
 One leader decides, because workers that chose different retrains would wait for each other. A delayed retrain does not count. Until a worker reports a count,
 all retrains start, so work that fits runs as before. Rows alone never lower the count below 8 if the retrains share their reads or keep summaries.
 
-**Result.** All 100 models were published after 78 s, on the same three cores of a loaded machine (one run each).
+**Result.** All 100 models were published after 78 and 108 s in two runs, on the same three cores of a loaded machine. With enough memory they took 78 s.
 
 **Failed attempt.** Each eviction was also quadratic in the models. Fixing only that left 67% of the load threads' time in repeated loads.
 

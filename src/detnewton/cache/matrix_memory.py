@@ -20,6 +20,8 @@ _CONCURRENT_MATRIX_COUNT = 16
 """For each further retrain, whose peak does not coincide with the others'."""
 _VECTOR_FACTOR = 2
 """Besides a request's vectors, a worker holds the next request's point, a receive buffer, and its own sums."""
+_VECTOR_GROWTH_SHARE = 0.25
+"""The limit that a refusal advises has this margin, because the vectors differ between rounds and between hours."""
 _OVERHEAD_BYTES = 230 * 10**6
 """What the libraries leave of the documented overhead beyond the limit. Reads need up to half of it."""
 
@@ -85,6 +87,6 @@ def find_vector_error(vector_byte_count: int, memory_limit: int, read_byte_count
     return MemoryLimitError(
         f"the vectors of the model's ids need {byte_count / 1e6:.0f} MB{subject}, which is too much for "
         f"memory_limit={memory_limit / 1e6:.0f}MB: lower max_ids, or raise --memory-limit to "
-        f"{math.ceil(required_memory_limit / 1e6)}MB",
+        f"{math.ceil((required_memory_limit + _VECTOR_GROWTH_SHARE * byte_count) / 1e6)}MB",
         required_memory_limit,
     )

@@ -1,7 +1,7 @@
 """What a worker keeps for its models besides their rows: requests, matrices, references and heap memory."""
 
 import gc
-import math
+import re
 import tracemalloc
 import weakref
 from pathlib import Path
@@ -106,7 +106,8 @@ async def test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need
 
     assert not leader.get_answers() and not leader.worker.uplink._accepts_vectors(6 * 10**8)
     (failure,) = leader.collect_failures().values()
-    assert f"raise --memory-limit to {math.ceil(failure.required_memory_limit / 1e6)}MB" in failure.message
+    advised_limit = 10**6 * int(re.search(r"raise --memory-limit to (\d+)MB", failure.message)[1])
+    assert advised_limit < 1.5 * failure.required_memory_limit and find_vector_error(66 * 10**7, advised_limit) is None
     await (await start_round(failure.required_memory_limit)).check_answer(paths)
 
 
