@@ -9,6 +9,7 @@ from tests.faults.harness.checker import (
     Findings,
     check_fencing,
     check_sequence,
+    check_suspended_sites,
     count_unexplained_repetitions,
     use_cancellation,
 )
@@ -132,6 +133,22 @@ def test_each_repetition_of_a_partial_model_needs_a_probe_or_a_request(
 ):
     models = [{"coverage": coverage} for coverage in coverages]
     assert count_unexplained_repetitions(models, [1, 2, 3], probed_attempts, request_count) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("is_renewal", "published_sites", "is_violation"),
+    [(True, ["east"], False), (True, [], True), (False, ["east"], True)],
+)
+def test_only_a_models_renewal_may_omit_a_site_after_its_resumption(is_renewal, published_sites, is_violation):
+    entry = {"model_name": "default", "models": {"default": {"published_version": 1}}, "source_version": None}
+    entries = {
+        1: [entry | {"model": {"suspended_sites": published_sites}}],
+        2: [entry | {"model": {"suspended_sites": ["east"]}, "is_renewal": is_renewal}],
+    }
+
+    check_suspended_sites(entries, 2, History(suspensions={"east": range(1, 2)}), findings := Findings())
+
+    assert bool(findings.violations["P3"]) == is_violation
 
 
 @pytest.mark.parametrize(

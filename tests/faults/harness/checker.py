@@ -63,10 +63,8 @@ def check_history(cluster, final_models, findings):
     _check_channels(entries, findings)
     previous, previous_by_target, attempts, used_cancellations = None, {}, {}, set()
     for version, (entry, *_) in entries.items():
-        for site in (sites := entry["model"].get("suspended_sites", [])):
-            source = entries[entry["source_version"]][0]["model"] if entry["source_version"] in entries else {}
-            is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
-            findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
+        check_suspended_sites(entries, version, history, findings)
+        sites = entry["model"].get("suspended_sites", [])
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
         window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry["model"], settings))
         _check_settings(entry["model"], settings, findings)
@@ -99,6 +97,20 @@ def check_history(cluster, final_models, findings):
     _check_repetitions(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
+
+
+def check_suspended_sites(entries, version, history, findings):
+    """A revert and a renewal repeat an earlier version's model, so they have exactly that version's sites."""
+    entry = entries[version][0]
+    sites = entry["model"].get("suspended_sites", [])
+    published_version = entry["models"][entry["model_name"]]["published_version"]
+    if source := entries.get(published_version if entry["is_renewal"] else entry["source_version"]):
+        is_equal = sites == source[0]["model"].get("suspended_sites", [])
+        findings.require(is_equal, "P3", f"version {version} omits {sites}, unlike the version that it repeats")
+        return
+    for site in sites:
+        is_suspended = version in history.suspensions.get(site, ())
+        findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
 
 
 def _get_target(entry):
