@@ -1,8 +1,7 @@
-"""The gate on the fault workload's small id model, whose ids drift. The fault checker counts this open bug."""
+"""The gate on the fault workload's small id model, whose ids drift."""
 
 import pytest
 
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import run_retrain
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.id_checks import compare_id_losses
@@ -10,10 +9,9 @@ from tests.faults.harness.snapshots import COUNTRY_FILTER, ID_SETTINGS, Snapshot
 
 SEED = 101
 SETTINGS = ID_SETTINGS | {"features": [f"x{index}" for index in range(2, 8)] + ID_SETTINGS["ids"]}
-DRIFT = expect_known_issue("the gate prefers the model of more rows unless the hour's rows prove a gain")
 
 
-@pytest.mark.parametrize(("hour", "is_better"), [(11, False), pytest.param(7, True, marks=DRIFT)])
+@pytest.mark.parametrize(("hour", "is_better"), [(11, False), (7, True)])
 def test_hour_after_a_window_of_three_is_published_only_if_it_is_better(start_cluster, tmp_path, hour, is_better):
     """Hour 11 has the rows of hour 5."""
     snapshots = Snapshots(tmp_path, SEED)
@@ -29,4 +27,4 @@ def test_hour_after_a_window_of_three_is_published_only_if_it_is_better(start_cl
     models = (entries[item.version][0]["model"] for item in (status, served))
     increase, _ = compare_id_losses(draw_fresh_rows(SEED, hour, COUNTRY_FILTER), *models, archive.read_bytes)
     assert increase < -0.01 if is_better else increase > 0.01
-    check_expectation(status.state == ("published" if is_better else "rejected"), status.reason)
+    assert status.state == ("published" if is_better else "rejected"), status.reason

@@ -26,8 +26,8 @@ from tests.faults.harness.training_data import compute_gap, find_window
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
 GAP_TOLERANCE = 1e-8
-_MAX_DEVIATION_COUNT = 6
-"""The gate needs a gain of 3 standard errors, and an hour's sample can hide 3 more."""
+_MAX_DEVIATION_COUNT = 4
+"""The gate needs a gain of 1 standard error, and an hour's sample can hide 3 more."""
 _CANCELLED_REASON = "cancelled by an operator"
 
 
@@ -267,8 +267,8 @@ def _lacks_rows_of_served_window(status, history, entries):
 def _check_rejection(entries, version, archive, snapshots, findings):
     """A rejected id model is worse than the one in service on a large, fresh sample of its hour.
 
-    If the ids have drifted between them, a gain within the hour's noise is only counted: it is the open bug of
-    `test_rejected_id_models.py`.
+    If the ids have drifted between them, a gain within the hour's noise is only counted: see
+    journal/bugs/validation/smaller-hour-of-drifting-ids-is-rejected.md.
     """
     model = entries[version][0]["model"]
     served = next(filter(_is_published, _list_earlier_entries(entries, version)))["model"]
