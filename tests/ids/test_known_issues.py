@@ -7,8 +7,6 @@ import pytest
 from scipy import sparse
 from scipy.special import expit
 
-from detnewton.storage.log.index import VersionIndex
-from testing.commands import run_audit, run_command
 from testing.id_problems import fit_problem, generate_problem
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import retrain_hour
@@ -38,19 +36,6 @@ def test_first_window_skips_an_hour_with_shuffled_ids(cluster):
     status = retrain_hour(cluster, 2, window=3)
     assert status.state == "published", status.reason
     assert "hour-1" in status.skipped_snapshots
-
-
-@expect_known_issue("a lost vector equals an expired one")
-def test_audit_reports_a_lost_vector_of_a_retained_round(cluster):
-    write_hour(cluster, 0, generate_columns(0))
-    version = retrain_hour(cluster, 0).version
-    cluster.stop()
-    assert run_audit(cluster.state_directory)["expired_count"] == 0
-    index = VersionIndex(cluster.state_directory / "replicas/replica-0")
-    entry = index.read_entry(version).entry
-    index.blobs.get_path(entry.vector_digests[0]).unlink()
-    result = run_command("audit", "--state-directory", cluster.state_directory)
-    check_expectation(result.returncode == 1, result.stdout)
 
 
 @expect_known_issue("the certificate divides the gradient's rounding error by id_l2")

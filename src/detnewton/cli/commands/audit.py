@@ -27,4 +27,6 @@ def audit_history(arguments: argparse.Namespace) -> None:
         f"{report.replayed_count} rounds replayed, {report.expired_count} past retention",
         *(f"replica {name} lags at version {version}" for name, version in report.lagging_replicas.items()),
     ]
+    if report.unavailable_count:
+        lines.append(f"P5 is unchecked in {report.unavailable_count} rounds, whose vectors or records are not here")
     print_result(report, "\n".join(lines), as_json=arguments.json)

@@ -1,5 +1,6 @@
 """The offline audit of the version chain and the round records. It only reads, so the cluster may be running."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -9,7 +10,7 @@ import msgspec
 
 from detnewton.errors import AuditError
 from detnewton.storage.audit.chain import check_entry, check_equal
-from detnewton.storage.audit.replay import replay_versions
+from detnewton.storage.audit.replay import ReplayState, replay_versions
 from detnewton.storage.errors import CorruptFileError
 from detnewton.storage.log.documents import Root, decode_root
 from detnewton.storage.log.entry import EncodedEntry, Entry
@@ -29,7 +30,9 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     version_count: int
     replayed_count: int
     expired_count: int
-    """Rounds that were not replayed, because no replica has their record or, for an id model, their vectors."""
+    """Rounds that were not replayed, because their record or, for an id model, their vectors have expired."""
+    unavailable_count: int = 0
+    """Retained rounds that were not replayed: as in a backup, no replica has received their vectors or their record."""
     lagging_replicas: dict[str, int]
     """For each replica that is behind, the version up to which it holds every file."""
 
@@ -79,18 +82,25 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
     complete_version = _check_coefficient_files(indexes, first_versions)
     _verify_blob_files(indexes, coefficient_versions | versions_by_digest)
     results = dict(zip(retained_rounds, replay_versions(indexes, retained_rounds), strict=True))
-    version_count, replayed_count = indexes[0].state.version, sum(item.is_replayed for item in results.values())
+    counts = Counter(result.state for result in results.values())
+    version_count, replayed_count = indexes[0].state.version, counts[ReplayState.REPLAYED]
     # Such rounds cannot be repaired, so they must not keep the other versions from being checked.
     if subjects := [f"version {version}" for version, result in results.items() if result.is_out_of_order]:
         raise AuditError(
             f"P1 is violated in {', '.join(subjects)}: the checkpoint that the round resumed is not its retrain's "
             f"last saved one. Every other check has passed: {version_count} versions, {replayed_count} rounds replayed"
         )
+    if subjects := [f"version {version}" for version, result in results.items() if result.state is ReplayState.LOST]:
+        raise AuditError(
+            f"P5 cannot be checked in {', '.join(subjects)}: a stored vector that has not expired is missing from "
+            f"every replica. Every other check has passed: {version_count} versions, {replayed_count} rounds replayed"
+        )
     return AuditReport(
         replica_count=len(indexes),
         version_count=version_count,
         replayed_count=replayed_count,
-        expired_count=expired_count + len(retained_rounds) - replayed_count,
+        expired_count=expired_count + counts[ReplayState.EXPIRED],
+        unavailable_count=counts[ReplayState.UNAVAILABLE],
         lagging_replicas={
             index.path.parent.resolve().name: version
             for index in indexes

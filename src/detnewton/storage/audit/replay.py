@@ -1,5 +1,6 @@
 """The audit's replay of the round records, in parallel processes when that saves time."""
 
+import enum
 import multiprocessing
 import time
 from collections.abc import Callable, Sequence
@@ -38,9 +39,17 @@ _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob, bool], _Verifi
 }
 
 
+class ReplayState(enum.Enum):
+    REPLAYED = enum.auto()
+    EXPIRED = enum.auto()
+    UNAVAILABLE = enum.auto()
+    """No audited replica is known to have received the round's vectors, or a backup has skipped its record."""
+    LOST = enum.auto()
+    """A replica has received the round's vectors and has not expired them, but no replica has one of them."""
+
+
 class ReplayResult(NamedTuple):
-    is_replayed: bool
-    """False if a blob has expired."""
+    state: ReplayState
     is_out_of_order: bool = False
     """The checkpoint that the round resumed is not that of its retrain's previous version."""
 
@@ -76,7 +85,8 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> ReplayResul
     entry = indexes[0].read_entry(version).entry
     blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
     if entry.record_digest is None or None in blobs.values():
-        return ReplayResult(is_replayed=False)
+        is_expired = any(index.read_expired_version() >= version for index in indexes)
+        return ReplayResult(ReplayState.EXPIRED if is_expired else ReplayState.UNAVAILABLE)
     if has_vectors := bool(entry.vector_digests) and all(
         any(index.blobs.has_blob(digest) for index in indexes) for digest in entry.vector_digests
     ):
@@ -95,7 +105,19 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> ReplayResul
         raise AuditError(f"version {version}: {error}") from error
     _compare_with_entry(verified, entry)
     is_replayed = has_vectors or not (entry.is_checkpoint or entry.coefficient_digest)
-    return ReplayResult(is_replayed, _is_out_of_order(verified, entry, indexes[0]))
+    state = ReplayState.REPLAYED if is_replayed else _classify_absent_vectors(indexes, entry)
+    return ReplayResult(state, _is_out_of_order(verified, entry, indexes[0]))
+
+
+def _classify_absent_vectors(indexes: Sequence[VersionIndex], entry: Entry) -> ReplayState:
+    """The states are read again, because a running replica may have expired the vectors during the audit."""
+    states = [index.read_state() for index in indexes]
+    current = [state for state in states if max(state.expired_version, state.expired_vector_version) < entry.version]
+    if any(state.has_received_vectors(entry.version) for state in current) and not all(
+        any(index.blobs.has_blob(digest) for index in indexes) for digest in entry.vector_digests
+    ):
+        return ReplayState.LOST
+    return ReplayState.UNAVAILABLE if entry.vector_digests and current == states else ReplayState.EXPIRED
 
 
 def _verify_record(digest: str, get_dependency: _ReadBlob, has_vectors: bool) -> _Verified:

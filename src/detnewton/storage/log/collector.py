@@ -101,7 +101,7 @@ class GarbageCollector:
         await self._local.run_write(self._expire_records)
         unreferenced, excess_vectors = await self._select_unreferenced(candidates)
         if excess_vectors:  # No version requires them, so the long commits of an id model need not fail.
-            await self._local.run_write(partial(blobs.collect_blobs, excess_vectors))
+            await self._local.run_write(partial(self._index.expire_vectors, excess_vectors))
         garbage = self._select_garbage(unreferenced)
         if is_disk_full:
             garbage = unreferenced - self._local.last_upload_digests

@@ -21,7 +21,7 @@ from detnewton.storage.blobs.files import (
 from detnewton.storage.blobs.store import BlobDirectory
 from detnewton.storage.errors import CorruptFileError, HistoryConflictError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, find_heads
-from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, resolve_entry
+from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
 from detnewton.storage.log.head import Head, build_legacy_head
 from detnewton.storage.log.outcomes import OutcomeIndex
 from detnewton.storage.log.packs import PackDirectory
@@ -66,6 +66,13 @@ class IndexState(Document, frozen=True, kw_only=True):
     """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
     outcome_names_checksum: int | None = None
     """Of the files that `outcomes` must have, or None if those are unknown."""
+    vector_ranges: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of the versions whose vectors the replica had when it indexed them. Only the audit reads it."""
+    expired_vector_version: int = 0
+    """Up to it, `history.max_vector_bytes` may have deleted vectors."""
+
+    def has_received_vectors(self, version: int) -> bool:
+        return any(first <= version <= last for first, last in self.vector_ranges)
 
     def must_hold_coefficients(self, version: int) -> bool:
         return max(self.deferred_version, self.skipped_version) < version <= self.complete_version
@@ -306,6 +313,21 @@ class VersionIndex:
                 changes |= {"complete_version": expired_version, "deferred_version": expired_version}
             self.update_state(**changes)
 
+    def expire_vectors(self, digests: set[str]) -> None:
+        """Delete the vectors `digests`, and record their versions in `expired_vector_version`."""
+        with suppress(OSError):  # On a full disk, the deletion must come first.
+            self._raise_expired_vector_version(digests)
+        self.blobs.collect_blobs(digests)
+        self._raise_expired_vector_version(digests)  # A round that names one may have been indexed meanwhile.
+
+    def _raise_expired_vector_version(self, digests: set[str]) -> None:
+        with self._lock:
+            state = self.state
+        for version in range(state.version, max(state.expired_version, state.expired_vector_version), -1):
+            if not digests.isdisjoint(self.read_entry(version).entry.vector_digests):
+                self.update_state(expired_vector_version=version)
+                return
+
     def clear_deferred_version(self, expected_version: int) -> None:
         with self._lock:
             if self.state.deferred_version == expected_version:
@@ -340,7 +362,18 @@ class VersionIndex:
             digest=encoded.digest,
             complete_version=entry.version if is_complete else state.complete_version,
             coefficient_versions=entry.update_coefficient_versions(state.coefficient_versions),
+            vector_ranges=self._extend_vector_ranges(state, entry),
         )
+
+    def _extend_vector_ranges(self, state: IndexState, entry: Entry) -> tuple[tuple[int, int], ...]:
+        """An entry without vectors extends a range, but starts none."""
+        ranges = [(first, last) for first, last in state.vector_ranges if last > state.expired_version]
+        if all(map(self.blobs.has_blob, entry.vector_digests)):
+            if ranges and ranges[-1][1] == state.version:
+                ranges[-1] = ranges[-1][0], entry.version
+            elif entry.vector_digests:
+                ranges.append((entry.version, entry.version))
+        return tuple(ranges)
 
     def _write_entries(self, entries: Sequence[EncodedEntry]) -> None:
         contents = {_format_version(item.entry.version): (item.digest, item.data) for item in entries}
