@@ -22,6 +22,7 @@ from detnewton.api import (
 from detnewton.api.routes import ModelQuery, NumberedModelQuery, PublishedModelQuery, VersionListQuery, VersionQuery
 from detnewton.control.commands import DeleteModel, ResetWatermark
 from detnewton.control.errors import ApiError
+from detnewton.control.lifecycle import RECORDED_DELETION_COUNT
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
@@ -137,10 +138,27 @@ async def get_round(call: Call) -> web.Response:
     return create_json_response(entry.summary_json)
 
 
+async def _precedes_deletion(call: Call, model_name: str, before: int) -> bool:
+    """Return whether any versions of the model below `before` are from before its last deletion."""
+    log, deletions = call.replica.require_log(), (await call.replica.read_state()).deletion_revisions
+    if model_name not in deletions and len(deletions) < RECORDED_DELETION_COUNT:
+        return False
+    oldest_version, published = None, log.get_channel(Channel.PUBLISHED, model_name)
+    while published is not None and (oldest_version := published.version) >= before:
+        published = await log.read_previous_publication(published.version, model_name)
+    while oldest_version is None or oldest_version >= before:  # The rounds before the first publication.
+        page = await log.read_page(oldest_version, 1)
+        if not page or not (oldest_version := page[0].get_state(model_name).get_newest_version()):
+            return True
+    return False
+
+
 async def list_versions(call: Call) -> web.Response:
     """The list ends at the model's deletion, because no later entry refers to a version from before it."""
     query: VersionListQuery = call.query
     log, before = call.replica.require_log(), query.before
+    if before is not None and await _precedes_deletion(call, query.model, before):
+        return create_json_response(VersionList([]))
     entries: list[Entry] = []
     while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
         current_entries = list(takewhile(lambda item: not (item.is_removal and item.model_name == query.model), page))
@@ -163,8 +181,9 @@ async def promote_candidate(call: Call, term: LeaderTerm) -> web.Response:
 
 
 async def reset_watermark(call: Call, term: LeaderTerm) -> web.Response:
-    await term.execute_command(ResetWatermark(call.query.model, revision=call.query.revision))
-    published = await term.log.read_channel(Channel.PUBLISHED, call.query.model)
+    async with term.lock_writes():  # No deletion may come between the write and the read.
+        await term.save_command(ResetWatermark(call.query.model, revision=call.query.revision))
+        published = await term.log.read_channel(Channel.PUBLISHED, call.query.model)
     assert published is not None
     return create_model_response(published)
 
