@@ -177,6 +177,12 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Of the snapshot: Unix seconds or a counter. None if nothing orders it, or once the record has expired."""
     files_digest: str | None = None
     """Equal for attempts on the same files. None until they are listed, or once the record has expired."""
+    suspended_sites: list[str] = []
+    """The retrain omits their files, which no `coverage` counts."""
+    is_cancelled: bool = False
+    """`state` is `failed` because an operator has cancelled the retrain, or paused its schedule."""
+    is_expired: bool = False
+    """The record has expired. `submitted_at` then equals `finished_at`, and `age_seconds` is 0."""
 
 
 class RetrainList(msgspec.Struct, frozen=True):
@@ -213,6 +219,8 @@ class VersionOverview(msgspec.Struct, frozen=True, kw_only=True):
     origin: VersionOrigin = VersionOrigin.RETRAIN
     trained_at: float | None = None
     """The Unix time at which the coefficients were computed. For a copy, it precedes `committed_at`."""
+    suspended_sites: list[str] = []
+    """The model lacks their rows, which `coverage` does not count."""
 
 
 class VersionList(msgspec.Struct, frozen=True):
@@ -270,6 +278,13 @@ class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
     retrain_id: str | None = None
     retrain_state: RetrainState | None = None
     """Both are of the model's first unfinished retrain, or else of the one that finished last. No candidate counts."""
+    is_retrain_cancelled: bool = False
+    """`RetrainStatus.is_cancelled` of `retrain_id`."""
+    unpublished_retrain_id: str | None = None
+    unpublished_retrain_state: RetrainState | None = None
+    """Both are set if the last finished retrain that was not cancelled is `rejected` or `failed`."""
+    is_deleted: bool = False
+    """The model was deleted and has had no retrain since. It is listed because the configuration names it."""
 
 
 class ModelList(msgspec.Struct, frozen=True):

@@ -17,19 +17,30 @@ def describe_schedule(schedule: ScheduleStatus) -> str:
     return "paused" if schedule.is_paused else format_time(schedule.next_due_at) if schedule.next_due_at else "-"
 
 
+def describe_omitted_sites(suspended_sites: list[str]) -> str:
+    """Return the suffix for the snapshot or the coverage of a model that lacks `suspended_sites`."""
+    return f" without {', '.join(suspended_sites)}" if suspended_sites else ""
+
+
+def _describe_retrains(model: ModelStatus) -> str:
+    state = "cancelled" if model.is_retrain_cancelled else model.retrain_state or "-"
+    has_earlier_failure = model.unpublished_retrain_id not in (None, model.retrain_id)
+    return f"{model.unpublished_retrain_state}, then {state}" if has_earlier_failure else state
+
+
 def _describe_model(model: ModelStatus) -> tuple[object, ...]:
-    version = snapshot = age = "-"
+    version, snapshot, age = "deleted" if model.is_deleted else "-", "-", "-"
     if published := model.published:
         origin = f" ({published.origin}: a copy of version {published.source_version})"
         version, snapshot = (
             f"{published.version}{origin * (published.origin is not VersionOrigin.RETRAIN)}",
-            published.snapshot,
+            published.snapshot + describe_omitted_sites(published.suspended_sites),
         )
         age = _format_age(time.time() - (published.trained_at or published.committed_at)) + ", stale" * model.is_stale
     return (
         model.name,
         model.priority,
-        model.retrain_state or "-",
+        _describe_retrains(model),
         version,
         snapshot,
         age,

@@ -247,3 +247,5 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     workers: list[WorkerActivity] = []
     moves: list[SplitMove] = []
     """The most recent ones, oldest first."""
+    is_coverage_known: bool = True
+    """False, with a `coverage` of 0, while the snapshot's size has no upper bound."""

@@ -48,6 +48,8 @@ class ModelMetrics:
     """None for a model that is neither configured nor scheduled."""
     last_outcome: RetrainState | None
     served_evaluation: ServedEvaluation | None = None
+    suspended_site_count: int | None = None
+    """The sites whose rows the model in service lacks."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -109,7 +111,8 @@ def _list_gauge_values(state: ReplicaReadings) -> Iterator[tuple[str, str, float
     yield "retrain_delayed", "1 if the active retrain or a queued one is delayed.", is_delayed
     if progress := state.progress:
         yield "retrain_round", "The open round's number; 0 while the workers list files.", progress.round_number
-        yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage
+        coverage = progress.coverage if progress.is_coverage_known else None
+        yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", coverage
         yield "retrain_awaited_shards", "Shards that the open round awaits.", len(progress.awaited_shards)
         yield "retrain_shard_errors", "Shards that reported an error.", len(progress.shard_errors)
     if summary := state.latest_round:
@@ -175,6 +178,9 @@ def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFam
     coverages = GaugeMetricFamily(
         "detnewton_model_published_coverage_ratio", "Share of its snapshot that the model declares.", labels=["model"]
     )
+    suspended_sites = GaugeMetricFamily(
+        "detnewton_model_published_suspended_sites", "Sites that the model and its coverage omit.", labels=["model"]
+    )
     max_ages = GaugeMetricFamily(
         "detnewton_model_max_age_seconds", "The schedule's interval plus the deadline.", labels=["model"]
     )
@@ -183,13 +189,14 @@ def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFam
             (versions, model.published_version),
             (times, model.trained_time),
             (coverages, model.published_coverage),
+            (suspended_sites, model.suspended_site_count),
             (max_ages, model.max_age_seconds),
         ):
             if value is not None:
                 family.add_metric([model.name], value)
         for final_state in _FINAL_STATES:
             outcomes.add_metric([model.name, final_state.value], final_state == model.last_outcome)
-    yield from (versions, times, coverages, max_ages, outcomes)
+    yield from (versions, times, coverages, suspended_sites, max_ages, outcomes)
 
 
 class CoordinatorMetrics:

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.control.commands import SubmitRetrain
 from detnewton.control.state import FileSet
@@ -91,6 +92,22 @@ async def test_delayed_retrain_behind_a_running_one_is_reported(deployment):
             problems = (await read_cluster_status(replica)).problems
             assert [(item.retrain_id, item.cause) for item in problems if item.retrain_id] == [(second_id, "no worker")]
             assert await read_gauge(replica, "retrain_delayed") == 1
+
+
+async def test_every_retrain_that_has_yielded_is_reported(deployment):
+    async with run_idle_replica(deployment.config) as replica:
+        retrain_ids = [await submit_retrain(replica, name) for name in ("default", "second", "third", "fourth")]
+        state = replica.leader.term.state
+        retrains = {
+            key: replace(item, attempt=replace(item.attempt, state=RetrainState.PENDING, yielded_at=time.time()))
+            for key, item in state.retrains.items()
+        }
+        with (
+            patch.object(type(replica), "read_state", return_value=replace(state, retrains=retrains)),
+            patch.object(Leader, "get_live_state", return_value=LiveState(running={}, commit_problem="", workers=[])),
+        ):
+            problems = (await read_cluster_status(replica)).problems
+        assert sorted(item.retrain_id for item in problems if "is stuck" in item.message) == sorted(retrain_ids)
 
 
 async def test_lost_coefficient_file_in_service_is_reported_until_it_returns(deployment):

@@ -45,9 +45,10 @@ def test_dashboard_follows_retrains_and_shows_names_as_text(tmp_path, start_clus
     expect(page.locator("#problems")).to_contain_text(SHARD)
 
     cluster.client.cancel_retrain(retrain_id)
-    cluster.client.cancel_retrain(cluster.client.submit_retrain(SNAPSHOT, l2=0.5))
+    cluster.restart_node(SHARD)
+    assert cluster.client.wait_for_retrain(cluster.client.submit_retrain(SNAPSHOT, weight="absent")).state == "failed"
     expect(page.locator("#problems code").first).to_have_text(
-        shlex.join(["detnewton", "retrain", "--l2=0.5", SNAPSHOT])
+        shlex.join(["detnewton", "retrain", "--weight=absent", SNAPSHOT])
     )
 
     assert page.locator("main img, main script, main b").count() == 0

@@ -106,10 +106,11 @@ def test_link_of_a_version_whose_id_ran_again_names_the_earlier_attempt(cluster,
 
 
 def test_advised_command_keeps_a_tab_delimiter_when_it_is_copied(cluster, page):
-    cluster.client.cancel_retrain(cluster.client.submit_retrain("absent", delimiter="\t"))
+    assert run_retrain(cluster.client, SNAPSHOTS[0], delimiter="\t", label="absent").state == "failed"
     page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
     page.locator("#problems code").evaluate("(code) => getSelection().selectAllChildren(code)")
-    assert page.evaluate("getSelection().toString()") == r"detnewton retrain '--delimiter=\t' absent"
+    expected_command = rf"detnewton retrain '--delimiter=\t' --label=absent {SNAPSHOTS[0]}"
+    assert page.evaluate("getSelection().toString()") == expected_command
 
 
 def test_skipped_snapshot_is_listed_with_its_cause(cluster, page):

@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
-from detnewton.cli.model_table import describe_schedule, format_model_table
+from detnewton.cli.model_table import describe_omitted_sites, describe_schedule, format_model_table
 from detnewton.cli.options import add_action, add_json_option, parse_positive_integer
 from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
 from detnewton.cli.progress import describe_model
@@ -115,7 +115,7 @@ def list_versions(arguments: argparse.Namespace) -> None:
             format_time(item.committed_at),
             item.snapshot,
             item.round_count,
-            f"{item.coverage:.1%}",
+            f"{item.coverage:.1%}{describe_omitted_sites(item.suspended_sites)}",
             "yes" if item.converged else "no",
             "yes" if item.is_published else "candidate" if item.is_candidate and item.converged else "no",
             item.source_version or "-",

@@ -5,7 +5,7 @@ from collections import Counter
 
 from detnewton.api import ClusterStatus, ModelStatus, Problem, ReplicaStatus, RetrainStatus, SiteStatus, VersionOrigin
 from detnewton.cli.connection import add_connection_options, create_client
-from detnewton.cli.model_table import describe_schedule, format_model_table
+from detnewton.cli.model_table import describe_omitted_sites, describe_schedule, format_model_table
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import format_table, format_time, join_lines, print_result
 from detnewton.formats.reports import WorkerState
@@ -61,8 +61,8 @@ def _describe_problem(problem: Problem) -> list[str]:
 
 def _describe_publication(model: ModelStatus) -> str:
     if (published := model.published) is None:
-        return "none"
-    text = f"{published.version} of {published.snapshot}"
+        return "none, because the model was deleted" if model.is_deleted else "none"
+    text = f"{published.version} of {published.snapshot}{describe_omitted_sites(published.suspended_sites)}"
     text += f", trained {format_time(published.trained_at or published.committed_at)}"
     if published.origin is not VersionOrigin.RETRAIN:
         text += f" ({published.origin}: a copy of version {published.source_version})"

@@ -157,6 +157,8 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         if self.has_etag or self.metadata:  # A table never rewrites a file.
             return
         current = self.store.find_file(self.path)
+        if current is None and self.is_local and os.path.islink(self.path.encode()):
+            raise DataUnavailableError("it is a symbolic link whose target does not exist")
         # An object store may list milliseconds, but it states whole seconds for one object.
         resolution_ns = 1 if self.is_local else 10**9
         if (

@@ -113,6 +113,7 @@ class ProgressReporter:
         if is_waiting and (unverified_names := sorted(awaited_names)):
             reasons = [f"waiting for the file fingerprints of {list_names(unverified_names)}"]
         awaited_shards, errors = list[str](), dict[str, str]()
+        is_coverage_known = not (supervisor and assessment and supervisor.get_coverage().find_unbounded_shards().any())
         if supervisor and assessment and is_waiting:
             table = supervisor.table
             is_awaited = table.find_shards(assessment.statuses != SplitStatus.COVERED)
@@ -131,7 +132,8 @@ class ProgressReporter:
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             if is_delayed:
                 if assessment.share < (minimum := table.settings.minimum_coverage):
-                    reasons = [f"coverage is {assessment.share:.1%}, below {minimum:.0%}: {reasons[0]}"]
+                    coverage = f"{assessment.share:.1%}, below {minimum:.0%}" if is_coverage_known else "unknown"
+                    reasons = [f"coverage is {coverage}: {reasons[0]}"]
                 reasons += _explain_delay(supervisor, assessment.statuses)
         failures = supervisor.scheduler.readers.failures.values() if supervisor else ()
         worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
@@ -143,6 +145,7 @@ class ProgressReporter:
             reason="; ".join(reasons),
             round_number=number,
             coverage=assessment.share if assessment else 0.0,
+            is_coverage_known=is_coverage_known,
             awaited_shards=awaited_shards,
             shard_errors=errors,
             rejections=dict(self.rejection_counts),

@@ -82,7 +82,8 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Cluste
         trained_time=published.trained_at if published else None,
         published_coverage=published.coverage if published else None,
         max_age_seconds=compute_max_age_seconds(config, control, name),
-        last_outcome=control.get_model(name).last_outcome,
+        suspended_site_count=len(published.suspended_sites) if published else None,
+        last_outcome=stored.last_outcomes.get(name),
         served_evaluation=control.get_model(name).served_evaluation,
     )
 
@@ -121,7 +122,7 @@ async def get_metrics(call: Call) -> web.Response:
         weights=next((item.weights for item in reversed(rounds) if item.weights), None),
         published_model=published.decode_model() if published else None,
         trained_time=publication.trained_at if publication else None,
-        last_outcome=control.get_model(DEFAULT_MODEL).last_outcome,
+        last_outcome=stored.last_outcomes.get(DEFAULT_MODEL),
         models=[_measure_model(replica.config, stored, control, name) for name in stored.published],
         progress=view.live.progress if view.live and view.health.is_leader else None,
         has_yielded_retrain=stored.yielded is not None and view.health.is_leader,

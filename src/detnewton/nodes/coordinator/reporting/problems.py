@@ -42,7 +42,7 @@ def list_problems(
             problems.append(_describe_blocked_schedule(model.name, *mismatched_labels[model.name]))
         elif model.name in schedule_problems and model.schedule.settings.enabled:
             problems.append(_describe_stalled_schedule(model.name, schedule_problems[model.name]))
-        problems += _check_published_model(model)
+        problems += [*_check_published_model(model), *_check_omitted_sites(model, status.suspended_sites)]
     problems += [*_check_sites(status), *_check_workers(status)]
     return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
 
@@ -227,11 +227,16 @@ def _check_published_model(model: ModelStatus) -> Iterator[Problem]:
     subject, schedule = f"Version {published.version}{_qualify_model(model.name)}", model.schedule.settings
     if model.is_stale:
         interval = "last interval" if is_plain_pause(schedule) else f"interval of {schedule.interval_seconds:g} s"
+        action = Action("Check that new snapshots arrive complete, and that their retrains are submitted.")
+        if model.schedule.is_paused:
+            action = Action("Its schedule is paused. To resume it:", _join_command("model", "resume", model.name))
+        elif not schedule.enabled:
+            action = Action(f"Its schedule is paused or disabled, so only requests retrain it. {action.text}")
         yield Problem(
             severity=Severity.CRITICAL if schedule.enabled else Severity.WARNING,
             message=f"{subject} of {published.snapshot} is in service, and is stale.",
             cause=f"it is older than the schedule's {interval} plus the deadline",
-            actions=[Action("Check that new snapshots arrive complete, and that their retrains are submitted.")],
+            actions=[action],
             model=model.name,
         )
     if published.coverage < 1:
@@ -245,6 +250,22 @@ def _check_published_model(model: ModelStatus) -> Iterator[Problem]:
             model=model.name,
             retrain_id=published.retrain_id,
         )
+
+
+def _check_omitted_sites(model: ModelStatus, suspended_sites: Sequence[str]) -> Iterator[Problem]:
+    if (published := model.published) is None or not published.suspended_sites:
+        return
+    is_resumed = set(published.suspended_sites).isdisjoint(suspended_sites)
+    remedy = "the next retrain includes those rows. To replace the model sooner, repeat this retrain's request."
+    yield Problem(
+        severity=Severity.WARNING,
+        message=f"Version {published.version}{_qualify_model(model.name)} is in service, and lacks the rows of "
+        f"{list_names(published.suspended_sites)}.",
+        cause="it was trained during a site's suspension, and its coverage is a share of the other sites' rows",
+        actions=[Action(f"The suspension has ended, so {remedy}" if is_resumed else f"After `site resume`, {remedy}")],
+        model=model.name,
+        retrain_id=published.retrain_id,
+    )
 
 
 def _check_sites(status: ClusterStatus) -> Iterator[Problem]:

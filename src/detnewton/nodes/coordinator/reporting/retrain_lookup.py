@@ -7,7 +7,16 @@ from detnewton.api import ErrorCode, RoundOverview
 from detnewton.control.commands import TrainedVersion
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import mark_published
-from detnewton.control.state import Attempt, ClusterState, LogicalTime, Origin, Retrain, SnapshotId, TrainingRequest
+from detnewton.control.state import (
+    Attempt,
+    ClusterState,
+    FileSet,
+    LogicalTime,
+    Origin,
+    Retrain,
+    SnapshotId,
+    TrainingRequest,
+)
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import TrainingSettings
 from detnewton.legacy.publications import get_stated_sampling
@@ -46,6 +55,7 @@ async def _rebuild_retrain(log: VersionLog, entry: Entry) -> Retrain:
         gate=outcome.gate,
         served_evaluation=outcome.served_evaluation,
         shard_errors=outcome.shard_errors,
+        files=FileSet(snapshot_key="", digest="", suspended_sites=tuple(model.suspended_sites or ())),
     )
     is_withheld = outcome.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
     if is_withheld and (version := await log.read_republished_version(entry.version)):

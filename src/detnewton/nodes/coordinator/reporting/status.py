@@ -33,7 +33,7 @@ from detnewton.control.attempts import is_in_service
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import list_queue
 from detnewton.control.schedule import compute_due_time, get_settings, is_plain_pause
-from detnewton.control.state import ClusterState, Retrain
+from detnewton.control.state import ClusterState, Interruption, Retrain
 from detnewton.control.workers import merge_workers
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
@@ -53,6 +53,7 @@ from detnewton.nodes.coordinator.reporting.versions import describe_version
 from detnewton.storage.log.entry import Channel, Entry
 
 _UNPUBLISHED_STATES = (RetrainState.REJECTED, RetrainState.FAILED)
+_CANCELLATIONS = (Interruption.CANCELLED, Interruption.PAUSED)
 _MAX_SETTINGS_BYTES = 4096
 
 
@@ -92,8 +93,11 @@ def describe_retrain(
         replaced_by=replaced_by,
         follow_up_id=retrain.id if attempt.is_follow_up else None,
         slowest_worker=_find_slowest_worker(attempt.rounds),
-        files_digest=attempt.files.digest if attempt.files else None,
+        files_digest=(attempt.files and attempt.files.digest) or None,
         logical_time=request.snapshot.time.value if request.snapshot.time else None,
+        suspended_sites=list(attempt.files.suspended_sites) if attempt.files else [],
+        is_cancelled=attempt.interruption in _CANCELLATIONS,
+        is_expired=retrain.id not in control.retrains,
     )
 
 
@@ -171,6 +175,8 @@ class StoredView:
     published: dict[str, Entry | None] = field(default_factory=dict)
     """`latest` and `published` have a key for every model that is configured or has been used."""
     publications: dict[str, VersionOverview] = field(default_factory=dict)
+    last_outcomes: dict[str, RetrainState | None] = field(default_factory=dict)
+    """By model: the state of its last publishing retrain. Here and in `unpublished`, no cancelled one counts."""
     unpublished: dict[str, tuple[Retrain, Action]] = field(default_factory=dict)
     """By model: its last publishing retrain, if that was rejected or has failed, and how to submit it again."""
     mismatched_labels: dict[str, tuple[str, str]] = field(default_factory=dict)
@@ -218,8 +224,8 @@ async def _read_stored_view(replica: Replica) -> StoredView:
         for name, model in control.models.items():
             if (label := get_served_label(model)) and label != (configured_label := config.get_training(name).label):
                 view.mismatched_labels[name] = label, configured_label
-            last = control.retrains.get(model.last_retrain_id)
-            if last and model.last_outcome in _UNPUBLISHED_STATES and last.attempt.state in _UNPUBLISHED_STATES:
+            last, view.last_outcomes[name] = _find_last_outcome(control, name, view.published[name])
+            if last and view.last_outcomes[name] in _UNPUBLISHED_STATES and last.attempt.state in _UNPUBLISHED_STATES:
                 view.unpublished[name] = last, describe_resubmission(config, model, last)
         if latest := view.latest[DEFAULT_MODEL]:
             view.latest_retrain = control.retrains.get(latest.retrain_id)
@@ -234,6 +240,31 @@ async def _read_stored_view(replica: Replica) -> StoredView:
                 view.publications[name] = await describe_version(log, entry)
         view.is_complete = True
     return view
+
+
+def _find_last_finished(control: ClusterState, name: str, *interruptions: Interruption | None) -> Retrain | None:
+    """Return the last finished one among the publishing retrains of model `name` that have one of `interruptions`."""
+    retrains = (item for item in control.retrains.values() if item.target == (name, True) and item.is_finished)
+    matches = (item for item in retrains if item.attempt.interruption in interruptions)
+    return max(matches, key=_get_finish_time, default=None)
+
+
+def _get_finish_time(retrain: Retrain) -> float:
+    return retrain.attempt.finished_at or 0.0
+
+
+def _find_last_outcome(
+    control: ClusterState, name: str, published: Entry | None
+) -> tuple[Retrain | None, RetrainState | None]:
+    """Return the model's last finished retrain and its outcome. A cancellation is no failure, and hides none."""
+    model = control.get_model(name)
+    last = control.retrains.get(model.last_retrain_id)
+    if last is None or last.attempt.interruption not in _CANCELLATIONS:
+        return last, model.last_outcome
+    earlier = _find_last_finished(control, name, None, Interruption.LOWER_COVERAGE)
+    if earlier and _get_finish_time(earlier) > (published.committed_at if published else 0.0):
+        return earlier, earlier.attempt.state
+    return None, RetrainState.PUBLISHED if published else None
 
 
 async def read_cluster_status(replica: Replica) -> ClusterStatus:
@@ -281,11 +312,11 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
 
 
 def list_delayed_retrains(replica: Replica, view: ClusterView) -> list[RetrainStatus]:
-    """Return the delayed ones among the retrains that the leader runs."""
+    """Return the delayed ones among the retrains that the leader runs, and those that have yielded."""
     if (control := view.stored.control) is None or view.live is None:
         return []
-    running = [control.retrains[key] for key in view.live.running if key in control.retrains]
-    statuses = (describe_retrain(replica, control, retrain, view.live) for retrain in running)
+    started = (item for item in control.list_unfinished() if item.id in view.live.running or item.attempt.yielded_at)
+    statuses = (describe_retrain(replica, control, retrain, view.live) for retrain in started)
     return [status for status in statuses if status.state is RetrainState.DELAYED]
 
 
@@ -329,8 +360,17 @@ def _describe_models(replica: Replica, stored: StoredView, live: LiveState | Non
     models = []
     for name in stored.published:
         model = _describe_model(replica, stored, control, name)
-        if retrain := first_retrains.get((name, True)) or control.retrains.get(control.get_model(name).last_retrain_id):
-            model = replace(model, retrain_id=retrain.id, retrain_state=_derive_state(replica, retrain, live)[0])
+        reported = control.retrains.get(control.get_model(name).last_retrain_id)
+        finished = filter(None, (reported, _find_last_finished(control, name, Interruption.PAUSED)))
+        if retrain := first_retrains.get((name, True)) or max(finished, key=_get_finish_time, default=None):
+            state, is_cancelled = (
+                _derive_state(replica, retrain, live)[0],
+                retrain.attempt.interruption in _CANCELLATIONS,
+            )
+            model = replace(model, retrain_id=retrain.id, retrain_state=state, is_retrain_cancelled=is_cancelled)
+        last = stored.unpublished[name][0] if name in stored.unpublished else None
+        if last and last.attempt.interruption is not Interruption.SUPERSEDED:
+            model = replace(model, unpublished_retrain_id=last.id, unpublished_retrain_state=last.attempt.state)
         models.append(model)
     return models
 
@@ -348,6 +388,9 @@ def _describe_model(replica: Replica, stored: StoredView, control: ClusterState,
         published=published,
         is_stale=published is not None and now - (published.trained_at or now) > max_age_seconds,
         priority=replica.config.get_priority(name, publish=True),
+        is_deleted=name in control.deletion_revisions
+        and published is None
+        and all(retrain.request.model != name for retrain in control.retrains.values()),
     )
 
 

@@ -93,4 +93,5 @@ async def describe_version(log: VersionLog, entry: Entry) -> VersionOverview:
         is_candidate=entry.is_candidate,
         origin=await _read_origin(log, entry, trained),
         trained_at=trained_at,
+        suspended_sites=model.suspended_sites or [],
     )

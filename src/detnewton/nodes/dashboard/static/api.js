@@ -52,9 +52,8 @@ export class ViewReader {
   // For a body that never changes. It is kept for as long as each refresh uses it.
   async #fetchCached(path) {
     this.#usedPaths.add(path);
-    const body = this.#cache.get(path) ?? (await this.#fetchJson(path));
-    this.#cache.set(path, body);
-    return body;
+    if (!this.#cache.has(path)) this.#cache.set(path, await this.#fetchJson(path));
+    return this.#cache.get(path);
   }
 
   // Returns one version more than the list shows, if there is one.
@@ -94,8 +93,13 @@ export class ViewReader {
     const running = retrains.findLast(({ id }) => status.running_retrain_ids.includes(id));
     const retrain = retrainId ? selected : (current ?? running ?? retrains[0]);
     const rounds = retrain?.rounds ?? [];
-    const summaries = await this.#readSummaries(rounds);
-    return { ...empty, retrains, versions, publishedModel, retrain, rounds, summaries };
+    // The model of the last round is null if that is a checkpoint of an id model.
+    const [summaries, lastModel] = await Promise.all([
+      this.#readSummaries(rounds),
+      rounds.length > 0 ? this.#fetchCached(`models/${rounds.at(-1).version}`) : undefined,
+    ]);
+    const hasIds = lastModel === null || Boolean(lastModel?.ids);
+    return { ...empty, retrains, versions, publishedModel, retrain, rounds, summaries, lastModel, hasIds };
   }
 
   // If only the status could be read, the view has an `error` in place of the model's fields.

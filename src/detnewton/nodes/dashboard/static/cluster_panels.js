@@ -1,7 +1,15 @@
 // The panels that describe the cluster as it is now. Each takes the view from api.js and returns DOM nodes.
 
-import { createBadge, createElement, createLink, createTable, createText, limitItems } from "./elements.js";
-import { formatAge, formatCount, formatPercent, formatQuantity } from "./format.js";
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createTable,
+  createText,
+  describeRetrainState,
+  limitItems,
+} from "./elements.js";
+import { formatAge, formatCount, formatOmittedSites, formatPercent, formatQuantity } from "./format.js";
 import { describeOrigin } from "./history_panels.js";
 
 function createProblem({ severity, message, cause, actions, model, retrain_id: retrainId }) {
@@ -16,11 +24,16 @@ function createProblem({ severity, message, cause, actions, model, retrain_id: r
   );
 }
 
+function describeHiddenProblems(problems) {
+  const criticalCount = problems.filter(({ severity }) => severity === "critical").length;
+  return ` (${formatQuantity(problems.length, "further problem")}, ${criticalCount} critical)`;
+}
+
 export function renderProblems({ status }) {
   if (status.problems.length === 0) {
     return status.is_ready && createElement("div", { class: "problem good" }, createText("", "No problems."));
   }
-  const [problems, button] = limitItems("problems", status.problems);
+  const [problems, button] = limitItems("problems", status.problems, describeHiddenProblems);
   return [problems.map(createProblem), button];
 }
 
@@ -33,8 +46,9 @@ function createTile(name, value, detail, color = "") {
 function createModelTiles({ model, publishedModel, now }) {
   const published = model?.published;
   if (!published) {
+    const [detail, color] = model?.is_deleted ? ["the model was deleted", ""] : ["nothing has been published", "warning"];
     return [
-      createTile("Model in service", "none", "nothing has been published", "warning"),
+      createTile("Model in service", "none", detail, color),
       createTile("Model age", "–", ""),
       createTile("Model coverage", "–", ""),
     ];
@@ -42,9 +56,13 @@ function createModelTiles({ model, publishedModel, now }) {
   const isCopy = published.origin !== "retrain";
   const publication = `${isCopy ? "copied" : "published"} ${formatAge(now - published.committed_at)} ago`;
   const missingCount = publishedModel.missing_shards.length;
+  const omissions = [
+    formatOmittedSites(published.suspended_sites),
+    missingCount > 0 && `${formatCount(missingCount)} missing`,
+  ].filter(Boolean);
   const coverage =
-    missingCount > 0
-      ? createLink({ model: model.name, retrain: published.retrain_id }, `${formatCount(missingCount)} missing`)
+    omissions.length > 0
+      ? createLink({ model: model.name, retrain: published.retrain_id }, omissions.join("; "))
       : "nothing is missing";
   return [
     createTile("Model in service", `v${published.version}`, [published.snapshot, " ", describeOrigin(published)]),
@@ -54,7 +72,7 @@ function createModelTiles({ model, publishedModel, now }) {
       [model.is_stale && [createBadge("stale"), " "], isCopy ? publication : "since it was trained"],
       model.is_stale ? "bad" : "",
     ),
-    createTile("Model coverage", formatPercent(published.coverage), coverage, missingCount > 0 ? "warning" : ""),
+    createTile("Model coverage", formatPercent(published.coverage), coverage, omissions.length > 0 ? "warning" : ""),
   ];
 }
 
@@ -90,15 +108,32 @@ function createQueueTile({ status, model, now }) {
   return createTile("Next retrain", describeNextRetrain(model?.schedule ?? {}, now), queued);
 }
 
+// A later retrain that has no result does not hide a rejection or a failure.
+function describeRetrains(model) {
+  const { name, retrain_id: id, unpublished_retrain_id: unpublishedId } = model;
+  if (!id) return "–";
+  const createStateLink = (retrain, state) => createLink({ model: name, retrain }, createBadge(state));
+  const state = describeRetrainState({ state: model.retrain_state, is_cancelled: model.is_retrain_cancelled });
+  const hasEarlierFailure = Boolean(unpublishedId) && unpublishedId !== id;
+  return [
+    hasEarlierFailure && [createStateLink(unpublishedId, model.unpublished_retrain_state), " then "],
+    createStateLink(id, state),
+  ];
+}
+
+function describePublication({ published, is_deleted: isDeleted }) {
+  if (!published) return isDeleted ? createBadge("deleted") : "none";
+  const omission = formatOmittedSites(published.suspended_sites);
+  return [`v${published.version} `, describeOrigin(published), omission && createBadge(omission, "warning")];
+}
+
 export function renderModels({ status, modelName, now }) {
-  const describeRetrain = ({ name, retrain_id: id, retrain_state: state }) =>
-    id ? createLink({ model: name, retrain: id }, createBadge(state)) : "–";
   const describeAge = ({ published, is_stale: isStale }) =>
     published ? [isStale && [createBadge("stale"), " "], formatAge(now - published.trained_at)] : "–";
   const columns = [
     ["Model", ({ name }) => createLink({ model: name }, name), "text"],
-    ["Retrain", describeRetrain],
-    ["In service", ({ published }) => (published ? [`v${published.version} `, describeOrigin(published)] : "none")],
+    ["Retrain", describeRetrains],
+    ["In service", describePublication],
     ["Snapshot", ({ published }) => published?.snapshot ?? "–", "text"],
     ["Age", describeAge, "number"],
     ["Next retrain", ({ schedule }) => describeNextRetrain(schedule, now), "number"],
@@ -108,7 +143,8 @@ export function renderModels({ status, modelName, now }) {
 }
 
 export function renderSummary(view) {
-  return [createModelTiles(view), createWorkerTile(view.status), createReplicaTile(view.status), createQueueTile(view)];
+  const clusterTiles = [createWorkerTile(view.status), createReplicaTile(view.status), createQueueTile(view)];
+  return [createElement("h2", {}, `Model ${view.modelName}`), createModelTiles(view), clusterTiles];
 }
 
 export function renderReplicas({ status }) {

@@ -5,7 +5,7 @@ import { getLimit, isLimitRaised } from "./limits.js";
 const STATE_COLORS = {
   good: ["published", "candidate", "ready", "connected", "answered", "passed"],
   primary: ["running", "working", "listing", "leader"],
-  warning: ["delayed", "slow", "not ready", "revert", "override", "degraded", "paused"],
+  warning: ["delayed", "slow", "not ready", "revert", "override", "degraded", "paused", "suspended"],
   bad: ["rejected", "failed the gate", "failed", "unreachable", "silent", "unresponsive", "disconnected", "down", "stale"],
 };
 
@@ -37,7 +37,8 @@ export function createBadge(text, color = getStateColor(text)) {
 
 // The gate does not reject a candidate, so its state does not show the verdict.
 export const hasFailedGate = ({ state, gate }) => state === "candidate" && gate?.violations.length > 0;
-export const describeRetrainState = (retrain) => (hasFailedGate(retrain) ? "failed the gate" : retrain.state);
+export const describeRetrainState = (retrain) =>
+  retrain.is_cancelled ? "cancelled" : hasFailedGate(retrain) ? "failed the gate" : retrain.state;
 
 // `parameters` are `model` and, to leave the newest retrain, `retrain`.
 export function createLink(parameters, text) {
@@ -57,11 +58,12 @@ export function createMeter(share, color, label) {
   return createElement("div", attributes, createBar(boundedShare));
 }
 
-// Returns the visible items of the list `listName`, and its button or false.
-export function limitItems(listName, items) {
+// Returns the visible items of the list `listName`, and its button or false. `describeHidden` receives the others.
+export function limitItems(listName, items, describeHidden = () => "") {
   const hasMore = items.length > getLimit(listName);
   const attributes = { class: "more", type: "button", "data-list": listName, "data-action": hasMore ? "more" : "fewer" };
-  const button = createElement("button", attributes, hasMore ? "Show more" : "Show fewer");
+  const text = hasMore ? `Show more${describeHidden(items.slice(getLimit(listName)))}` : "Show fewer";
+  const button = createElement("button", attributes, text);
   return [items.slice(0, getLimit(listName)), (hasMore || isLimitRaised(listName)) && button];
 }
 

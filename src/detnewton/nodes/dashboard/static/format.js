@@ -16,6 +16,10 @@ export const formatTime = allowMissing((seconds) =>
 // Rounds down, so that incomplete coverage never reads as 100%.
 export const formatPercent = allowMissing((share) => `${Math.floor(share * 1000 + 1e-9) / 10}%`);
 
+// Coverage is a share of the rows of the sites that were not suspended.
+export const formatOmittedSites = (sites = []) => (sites.length > 0 ? ` without ${sites.join(", ")}` : "");
+export const formatCoverage = (share, suspendedSites) => formatPercent(share) + formatOmittedSites(suspendedSites);
+
 export const formatDuration = allowMissing((seconds) => {
   if (seconds < 1) return `${Math.round(Math.max(0, seconds) * 1000)} ms`;
   if (seconds < 100) return `${seconds.toFixed(1)} s`;

@@ -1,15 +1,31 @@
 // The panels that describe the selected model's retrains and versions.
 
 import { createBarChart, createLinearAxis, createLineChart } from "./charts.js";
-import { createBadge, createLink, createRow, createTable, describeRetrainState, getStateColor } from "./elements.js";
-import { formatDuration, formatFixed, formatPercent, formatTime } from "./format.js";
+import {
+  createBadge,
+  createLink,
+  createRow,
+  createTable,
+  createText,
+  describeRetrainState,
+  getStateColor,
+} from "./elements.js";
+import { formatCoverage, formatDuration, formatFixed, formatQuantity, formatTime } from "./format.js";
 
 const NO_MODEL = "No model has been published.";
-const CHART_COLORS = { published: "primary", candidate: "secondary", rejected: "bad", "failed the gate": "warning" };
+export const DELETED_MODEL = "The model was deleted, with its retrains. Its versions stay readable by number.";
+const CHART_COLORS = {
+  published: "primary",
+  candidate: "secondary",
+  rejected: "bad",
+  "failed the gate": "warning",
+  cancelled: "muted",
+};
 const ORIGIN_TEXTS = { revert: "revert to", override: "gate override of", promotion: "promotion of" };
 
 const listFinished = (retrains) => retrains.filter((retrain) => retrain.finished_at !== null).reverse();
-const listVersionLabels = (retrains) => retrains.map(({ version }) => (version === null ? "" : `v${version}`));
+// The last round of a failed retrain can be a checkpoint, which is no version.
+const listVersionLabels = (retrains) => retrains.map(({ state, version }) => (state === "failed" ? "" : `v${version}`));
 const getEntropy = (retrain) => retrain.gate?.overall.candidate.normalized_entropy;
 
 export function describeOrigin({ origin, source_version: sourceVersion }) {
@@ -57,10 +73,14 @@ export function renderCoefficients({ publishedModel: model }) {
     ["Feature", (term) => term.name, "text"],
     ["Coefficient", (term) => term.value.toPrecision(4), "number"],
   ];
-  return createTable("coefficients", columns, terms, { getKey: (term) => term.name });
+  const idCount = model?.ids?.id_counts.reduce((sum, count) => sum + count, 0);
+  return [
+    model?.ids && createText("muted", `The coefficients of ${formatQuantity(idCount, "id")} are not listed.`),
+    createTable("coefficients", columns, terms, { getKey: (term) => term.name }),
+  ];
 }
 
-export function renderRetrains({ retrains, retrain: selected }) {
+export function renderRetrains({ retrains, model, retrain: selected }) {
   const columns = [
     ["Snapshot", ({ model, id, snapshot }) => createLink({ model, retrain: id }, snapshot), "text"],
     ["State", (retrain) => createBadge(describeRetrainState(retrain))],
@@ -69,16 +89,17 @@ export function renderRetrains({ retrains, retrain: selected }) {
     ["Duration", (retrain) => formatDuration(retrain.age_seconds), "number"],
     ["Submitted (UTC)", (retrain) => formatTime(retrain.submitted_at), "number"],
   ];
-  const emptyText = "No retrain has been submitted.";
+  const emptyText = model?.is_deleted ? DELETED_MODEL : "No retrain has been submitted.";
   return createTable("retrains", columns, retrains, { getKey: ({ id }) => id, selectedKey: selected?.id, emptyText });
 }
 
-export function renderVersions({ versions, modelName }) {
+export function renderVersions({ versions, model, modelName }) {
   const columns = [
     ["Version", (version) => [`v${version.version} `, describeOrigin(version)]],
     ["Snapshot", (version) => createLink({ model: modelName, retrain: version.retrain_id }, version.snapshot), "text"],
-    ["Coverage", (version) => formatPercent(version.coverage), "number"],
+    ["Coverage", (version) => formatCoverage(version.coverage, version.suspended_sites), "number"],
     ["Published (UTC)", (version) => formatTime(version.committed_at), "number"],
   ];
-  return createTable("versions", columns, versions, { getKey: ({ version }) => version, emptyText: NO_MODEL });
+  const emptyText = model?.is_deleted ? DELETED_MODEL : NO_MODEL;
+  return createTable("versions", columns, versions, { getKey: ({ version }) => version, emptyText });
 }

@@ -141,6 +141,12 @@ function takeFragmentToken() {
   return token;
 }
 
+function scrollToSelection() {
+  const parameters = getFragmentParameters();
+  if (parameters.has("retrain")) getElement("retrain").parentNode.scrollIntoView({ block: "nearest" });
+  else if (parameters.has("model")) getElement("summary").scrollIntoView({ block: "nearest" });
+}
+
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(getElement("token").value.trim());
@@ -150,6 +156,8 @@ getElement("model").addEventListener("change", (event) => {
   location.hash = new URLSearchParams({ model: event.target.value });
 });
 main.addEventListener("click", ({ target }) => {
+  // A link to the current selection causes no `hashchange`.
+  if (target.closest("a")?.href === location.href) scrollToSelection();
   if (!target.dataset.list) return;
   (target.dataset.action === "more" ? raiseLimit : resetLimit)(target.dataset.list);
   refreshView();
@@ -159,6 +167,6 @@ window.addEventListener("hashchange", () => {
   const token = takeFragmentToken();
   if (token) setToken(token);
   else refreshView();
-  if (getFragmentParameters().has("retrain")) getElement("retrain").parentNode.scrollIntoView({ block: "nearest" });
+  scrollToSelection();
 });
 setToken(takeFragmentToken() ?? sessionStorage.getItem(TOKEN_KEY));

@@ -15,7 +15,7 @@ export function renderSites({ status }) {
   const sites = status.sites.map((site) => {
     const responsiveCount = site.worker_count - site.unresponsive_worker_count;
     const state = responsiveCount === 0 ? "down" : responsiveCount < site.expected_worker_count ? "degraded" : "ready";
-    return { ...site, responsiveCount, state };
+    return { ...site, responsiveCount, state: status.suspended_sites.includes(site.site) ? "suspended" : state };
   });
   const columns = [
     ["Site", (site) => site.site, "text"],
@@ -57,9 +57,11 @@ function createSummaryColumns(summaries) {
   ];
 }
 
-// The states are always the present ones. The other columns are of the running retrain, or else of the selected one.
-export function renderWorkers({ status, now, retrain, summaries = [] }) {
-  const progress = status.retrain?.progress;
+// The states are always the present ones. The other columns are of the selected model's running retrain, or else of
+// the selected retrain. Without `retrains`, only the status could be read.
+export function renderWorkers({ status, now, retrain, retrains = [status.retrain], summaries = [] }) {
+  const running = [retrain, ...retrains].find((item) => item?.progress);
+  const progress = running?.progress;
   const activities = new Map(progress?.workers.map((activity) => [activity.worker, activity]));
   const workers = [...status.workers, ...status.disconnected_workers].map((worker) => {
     const activity = activities.get(worker.worker);
@@ -84,7 +86,7 @@ export function renderWorkers({ status, now, retrain, summaries = [] }) {
   ];
   const counts = [...Map.groupBy(workers, (worker) => worker.state)].map(([state, all]) => `${all.length} ${state}`);
   const source = progress
-    ? `. The progress is that of ${status.retrain.snapshot}, in its open round.`
+    ? `. The progress is that of ${running.snapshot} for ${running.model}, in its open round.`
     : `.${summaries.length > 0 ? ` The bytes, and the times of each site's slowest, are of ${retrain.snapshot}.` : ""}`;
   const options = { getKey: (worker) => worker.worker, emptyText: "No worker has connected." };
   return [

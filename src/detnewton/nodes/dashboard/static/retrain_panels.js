@@ -18,15 +18,19 @@ import {
 import {
   formatBytes,
   formatCount,
+  formatCoverage,
   formatDuration,
   formatExponential,
   formatFixed,
+  formatOmittedSites,
   formatPercent,
   formatPrecise,
 } from "./format.js";
+import { DELETED_MODEL } from "./history_panels.js";
 import { renderStages } from "./stages.js";
 
 const GAP_TOLERANCE = 1e-8;
+const ID_GAP_TOLERANCE = 1e-6;
 const MEASURE_NAMES = {
   expected_log_loss: "Expected log-loss",
   normalized_entropy: "Normalized entropy",
@@ -36,10 +40,15 @@ const MEASURE_NAMES = {
   baseline: "Accepted snapshots",
 };
 
-function describeProgress({ state, progress: { round_number: roundNumber, coverage } }) {
+function describeProgress({ state, progress, suspended_sites: suspendedSites }) {
+  const { round_number: roundNumber, coverage } = progress;
+  if (progress.is_coverage_known === false) {
+    return createText("", "The share of the data that has reported is unknown, because the size of some shards is.");
+  }
   if (roundNumber === 0) return createText("", "The workers are listing their files.");
+  const omission = formatOmittedSites(suspendedSites);
   return [
-    createText("", `Round ${roundNumber}: ${formatPercent(coverage)} of the data has reported.`),
+    createText("", `Round ${roundNumber}: ${formatPercent(coverage)} of the data${omission} has reported.`),
     createMeter(coverage, getStateColor(state), "Share of the data that has reported"),
   ];
 }
@@ -70,13 +79,18 @@ function describeEarlierAttempt({ id, state }, versions) {
   return earlier && createText("", `${text} The rest of this panel describes the newest attempt.`);
 }
 
-function describeEffect(retrain, published) {
+function describeEffect({ retrain, model: { published }, publishedModel, lastModel }) {
   const inService = published ? `v${published.version} of ${published.snapshot} is in service` : "none is in service";
   if (retrain.state === "published") {
     const effect = retrain.replaced_by === null ? "Its model is in service." : `It was replaced: ${inService}.`;
     return `Published as v${retrain.version}. ${effect}`;
   }
   if (hasFailedGate(retrain)) return `This candidate is not fit to be published; ${inService}.`;
+  if (retrain.state === "candidate" && publishedModel && lastModel && lastModel.label !== publishedModel.label) {
+    const cause = `It cannot be promoted, because it predicts ${lastModel.label} instead of ${publishedModel.label}`;
+    const option = createElement("code", {}, "--allow-label-change");
+    return [`${cause}; ${inService}. To change the label, retrain the model with `, option, "."];
+  }
   if (retrain.state === "candidate") {
     const command = createElement("code", {}, `detnewton model promote ${retrain.version}`);
     return [`Its model is not published; ${inService}. To publish it, run `, command, "."];
@@ -84,26 +98,38 @@ function describeEffect(retrain, published) {
   return retrain.finished_at !== null && `It published no model; ${inService}.`;
 }
 
-export function renderRetrain({ retrain, retrainId, model, modelName, versions }) {
+function describeAge({ is_expired: isExpired, age_seconds: ageSeconds, deadline_seconds: deadlineSeconds }) {
+  if (isExpired) return createSpan("end muted", "Its details have expired: only the outcome and the last round remain.");
+  const text = `${formatDuration(ageSeconds)} of the ${formatDuration(deadlineSeconds)} deadline`;
+  return createSpan(ageSeconds > deadlineSeconds ? "end bad" : "end", text);
+}
+
+function describeSuspendedSites({ suspended_sites: sites = [] }) {
+  const text = `It omits the rows of ${sites.join(", ")} because of a suspension. Its coverage does not count them.`;
+  return sites.length > 0 && createText("warning", text);
+}
+
+export function renderRetrain(view) {
+  const { retrain, retrainId, model, modelName, versions } = view;
   if (!model) return createText("bad", `Model ${modelName} does not exist.`);
   const link = retrainId && createLink({ model: modelName }, "Follow the newest");
   if (retrainId && !retrain) return createRow(createSpan("bad", `Retrain ${retrainId} does not exist.`), link);
-  if (!retrain) return createText("muted", "No retrain has been submitted.");
-  const age = `${formatDuration(retrain.age_seconds)} of the ${formatDuration(retrain.deadline_seconds)} deadline`;
+  if (!retrain) return createText("muted", model.is_deleted ? DELETED_MODEL : "No retrain has been submitted.");
   const heading = createRow(
     createElement("strong", {}, retrain.snapshot),
     createBadge(describeRetrainState(retrain)),
     createSpan("muted", retrain.id),
     link,
-    createSpan(retrain.age_seconds > retrain.deadline_seconds ? "end bad" : "end", age),
+    describeAge(retrain),
   );
   const isExplainedByGate = (retrain.state === "rejected" || hasFailedGate(retrain)) && retrain.gate?.failed_checks.length > 0;
-  const effect = describeEffect(retrain, model.published);
+  const effect = describeEffect(view);
   return [
     describeEarlierAttempt(retrain, versions),
     heading,
     effect && createText("", effect),
     createText("muted", isExplainedByGate ? retrain.gate.violations[0] : retrain.reason),
+    describeSuspendedSites(retrain),
     retrain.progress && describeProgress(retrain),
     renderStages(retrain),
     describeShards(retrain),
@@ -111,16 +137,17 @@ export function renderRetrain({ retrain, retrainId, model, modelName, versions }
   ];
 }
 
-export function renderConvergence({ rounds }) {
+export function renderConvergence({ rounds, hasIds }) {
+  const tolerance = hasIds ? ID_GAP_TOLERANCE : GAP_TOLERANCE;
   const values = rounds.map((round) => round.gap_estimate);
   const gaps = values.filter((gap) => gap !== null);
   if (gaps.length === 0) return null;
-  const minimum = Math.max(1e-16, Math.min(GAP_TOLERANCE / 10, ...gaps));
+  const minimum = Math.max(1e-16, Math.min(tolerance / 10, ...gaps));
   const options = {
     title: "Estimated relative gap by round",
     labels: rounds.map((round) => round.round_number),
     axis: createLogarithmicAxis(minimum, Math.max(1e-4, ...gaps)),
-    limit: { value: GAP_TOLERANCE, label: "tolerance" },
+    limit: { value: tolerance, label: `tolerance ${tolerance.toExponential()}` },
   };
   return createLineChart(options, [{ color: "primary", values }]);
 }
@@ -139,11 +166,11 @@ export function renderWeights({ rounds }) {
   ];
 }
 
-export function renderRounds({ rounds }) {
+export function renderRounds({ retrain, rounds, lastModel, hasIds }) {
   const columns = [
     ["Round", (round) => round.round_number],
     ["Kind", (round) => (round.uses_reference ? `${round.kind}, on the reference` : round.kind)],
-    ["Coverage", (round) => formatPercent(round.coverage), "number"],
+    ["Coverage", (round) => formatCoverage(round.coverage, retrain.suspended_sites), "number"],
     ["Gap", (round) => formatExponential(round.gap_estimate), "number"],
     ["Objective", (round) => formatFixed(round.loss, 9), "number"],
     ["Workers", (round) => formatCount(round.worker_count || round.shard_count), "number"],
@@ -152,7 +179,7 @@ export function renderRounds({ rounds }) {
     ["Received", (round) => formatBytes(round.contribution_bytes), "number"],
     ["Gather", (round) => formatDuration(round.timings.gather), "number"],
     ["Slowest worker", (round) => round.slowest_worker ?? "–", "text"],
-    ["Version", (round) => round.version, "number"],
+    ["Version", ({ version }) => (hasIds && version !== lastModel?.version ? "checkpoint" : version), "number"],
   ];
   return createTable("rounds", columns, rounds.toReversed(), { getKey: (round) => round.version });
 }

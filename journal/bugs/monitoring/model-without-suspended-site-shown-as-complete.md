@@ -1,0 +1,11 @@
+# A model that lacks a suspended site was shown as complete
+
+**Found by** a model that wrote none of the code, using the dashboard in Chromium on a local cluster. After a site was resumed, the page said "Model coverage 100%, nothing is missing" and "No problems". During the suspension it called the site down.
+
+**Cause.** Coverage is a share of the sites that are not suspended, and only the model's own JSON had `suspended_sites`.
+
+**Fix.** A listed version and a retrain's status have `suspended_sites`. The tiles, the tables, `status` and `model list` name those sites beside the coverage or the snapshot. While such a model is in service, `status` has a warning and `model_published_suspended_sites` counts its sites. The table of sites says suspended.
+
+**Test.** `test_model_without_a_suspended_site_is_not_shown_as_complete` in `tests/nodes/dashboard/test_statements.py`.
+
+**Cost.** New API fields and one gauge. The time is not measured.
