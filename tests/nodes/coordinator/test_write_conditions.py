@@ -237,7 +237,8 @@ def test_advised_command_keeps_settings_that_another_label_does_not_inherit(star
     cluster = start_pool("--features=x[0-2]", "--negative-sampling-rate=0.5", "--offset=x3")
     settings = {"label": "sale", "negative_sampling_rate": 0.5, "offset": "x3", "delimiter": "\t"}
     client = Client(cluster.urls, cluster.operator_token, model="sales")
-    client.cancel_retrain(client.submit_retrain("hour-2", **settings))
+    write_snapshot("hour-2", sale=np.full(2000, 2))
+    assert client.wait_for_retrain(client.submit_retrain("hour-2", **settings)).state == "failed"
     [problem] = client.get_status().problems
     write_snapshot("hour-2")
     command = " ".join(problem.actions[0].command.split())
