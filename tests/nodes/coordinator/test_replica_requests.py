@@ -1,6 +1,8 @@
-"""`PUT /v1/replicas` after a restore, which resets the generation."""
+"""The revision of `PUT /v1/replicas`, which it needs because a restore resets the generation."""
 
+import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,13 +11,19 @@ from detnewton.config.consensus import ReplicaConfig
 from detnewton.control.errors import ApiError
 from detnewton.control.state import ClusterState
 from detnewton.nodes.coordinator.http.replicas import change_replicas
+from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.storage.consensus.membership import FIRST_GENERATION, Membership
 
 REPLICAS = [ReplicaConfig(name, f"https://{name}:1", f"https://{name}:2") for name in "abc"]
 RESTORE_REVISION = 1000
 
 
-async def send_request(revision):
+def create_term():
+    state = ClusterState(revision=RESTORE_REVISION, minimum_revision=RESTORE_REVISION)
+    return LeaderTerm(Mock(), Mock(), state, Mock(), Mock(), Mock(), Mock())
+
+
+async def send_request(revision, term=None):
     async def plan_change(*_):
         return None
 
@@ -27,8 +35,7 @@ async def send_request(revision):
         query=SimpleNamespace(revision=revision),
         body=ReplicaSetRequest(REPLICAS, FIRST_GENERATION),
     )
-    state = ClusterState(revision=RESTORE_REVISION, minimum_revision=RESTORE_REVISION)
-    return await change_replicas(call, SimpleNamespace(state=state, config=config))
+    return await change_replicas(call, term or create_term())
 
 
 async def test_revision_from_before_a_restore_is_refused():
@@ -39,3 +46,12 @@ async def test_revision_from_before_a_restore_is_refused():
 @pytest.mark.parametrize("revision", [None, RESTORE_REVISION])
 async def test_current_request_is_accepted(revision):
     assert (await send_request(revision)).status == 200
+
+
+async def test_revision_of_a_commit_that_only_a_follower_has_seen_is_accepted():
+    term = create_term()
+    async with term.lock_writes():
+        request = asyncio.create_task(send_request(RESTORE_REVISION + 1, term))
+        await asyncio.sleep(0)
+        term.state = ClusterState(revision=RESTORE_REVISION + 1, minimum_revision=RESTORE_REVISION)
+    assert (await request).status == 200

@@ -12,14 +12,14 @@ from detnewton.nodes.coordinator.http.application import create_application
 from detnewton.nodes.coordinator.http.listener import serve_http
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.replica import Replica
-from detnewton.nodes.coordinator.replica_set import check_empty_start, follow_replica_set
+from detnewton.nodes.coordinator.replica_set import check_empty_start, check_single_start, follow_replica_set
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
-from detnewton.security.predecessors import read_predecessors
+from detnewton.security.predecessors import read_predecessors, read_replaced_names
 from detnewton.security.tls import create_server_context
 from detnewton.storage.backup.operations import check_restore_finished
 from detnewton.storage.consensus.service import open_consensus
@@ -44,6 +44,8 @@ def run_coordinator(
 
 
 async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool, config_path: Path | None) -> None:
+    if len(config.coordinators) == 1 and not force_recovery:
+        check_single_start(config, name)
     async with open_replica(config, name, config_path) as replica:
         if force_recovery:
             replica.consensus.force_recovery()
@@ -61,6 +63,7 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
     credentials = load_replica_credentials(config.security, name)
     ssl_context = create_server_context(credentials.tls, host)
     predecessors = read_predecessors(config.security.directory, name)
+    replaced_names = read_replaced_names(config.security.directory, name)
 
     def read_configured_names() -> list[str]:
         return [item.name for item in (load_config(config_path) if config_path else config).coordinators]
@@ -72,7 +75,7 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
 
         def check_new_deployment() -> None:
             assert consensus.reconfiguration is not None
-            check_empty_start(consensus.reconfiguration.membership.current, predecessors)
+            check_empty_start(consensus.reconfiguration.membership.current, predecessors, replaced_names)
 
         async def catch_up_history(force: bool) -> None:
             await (await asyncio.shield(opened_history)).catch_up(force=force, check_empty_start=check_new_deployment)

@@ -73,10 +73,10 @@ def _find_last_version(index: VersionIndex) -> int:
 
 def _find_indexes(directory: Path, prefix: str) -> list[VersionIndex]:
     indexes = [VersionIndex(path.parent) for path in sorted(directory.glob(prefix + HISTORY_DIRECTORY_NAME))]
-    return [index for index in indexes if _has_files(index)]
+    return [index for index in indexes if has_history_files(index)]
 
 
-def _has_files(index: VersionIndex) -> bool:
+def has_history_files(index: VersionIndex) -> bool:
     return index.state_path.exists() or any(index.versions_path.glob("*")) or any(index.blobs.path.glob("*"))
 
 

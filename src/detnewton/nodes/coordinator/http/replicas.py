@@ -22,8 +22,9 @@ async def change_replicas(call: Call, term: LeaderTerm) -> web.Response:
     if reconfiguration is None or len(call.body.replicas) < MIN_REPLICA_COUNT:
         raise InputError("to change from or to a single replica, restore a backup into new data directories")
     _validate_request(call.body, "https" if call.replica.config.security.tls else "http")
-    # A restore resets `generation`.
-    check_minimum_revision(StateDraft(term.state, term.config, time.time()), call.query.revision)
+    # A restore resets `generation`. Outside the lock, a follower can report a revision before `term.state` has it.
+    async with term.lock_writes():
+        check_minimum_revision(StateDraft(term.state, term.config, time.time()), call.query.revision)
     try:
         reason = await _make_change(call.replica, term, reconfiguration, call.body)
     except ChangeDelayedError as error:

@@ -28,6 +28,12 @@ class ChangeDelayedError(DetnewtonError):
     """The message says what the next change waits for."""
 
 
+def _get_last_odd_count(membership: Membership) -> int:
+    """Return the number of replicas if it is odd, and otherwise that before the last change."""
+    replica_count = len(membership.replicas)
+    return replica_count if replica_count % 2 else replica_count + (1 if membership.removed_replica else -1)
+
+
 class Reconfiguration:
     def __init__(
         self,
@@ -78,7 +84,7 @@ class Reconfiguration:
             await self._require_retired(current, stopped_names)
         replicas = {replica.name: self._peers.apply_moves(replica) for replica in current.replicas}
         # Replacements precede a growth, which needs the target's configuration on every replica's machine.
-        max_count = MIN_REPLICA_COUNT if removed_names and len(replicas) < len(target) else len(target)
+        max_count = min(len(target), _get_last_odd_count(current)) if removed_names else len(target)
         # A stopped replica is removed first, because an added one would wait to copy its archive.
         if added and len(replicas) <= max_count and removed_names.isdisjoint(stopped_names):
             if not removed_names and len(target) > MIN_REPLICA_COUNT:
