@@ -146,8 +146,9 @@ class ClosedRound:
             model, outcome = replace(published, version=version), None
         reference_digest, checkpoint_blob = update.state.reference_digest, encode_value(checkpoint)
         reference_blob = (update.reference_blob or parent.reference_blob) if reference_digest else None
+        checkpoint_digest = compute_digest(checkpoint_blob)
         result = Parent(
-            checkpoint, checkpoint_blob, compute_digest(checkpoint_blob), update.reference, reference_blob, vectors
+            checkpoint, checkpoint_blob, checkpoint_digest, update.reference, reference_blob, vectors, dict(table_blobs)
         )
         spec_blob = encode_value(spec)
         record = RoundRecord(
@@ -169,10 +170,12 @@ class ClosedRound:
         if model.ids:
             blobs[model.ids.sha256] = bytes(model.ids.get_table().content)
         new_vectors = {digest: blob for digest, blob in vectors.items() if digest not in parent.vectors}
-        if parent.checkpoint.optimizer.round_count == 0:
+        if is_first := parent.checkpoint.optimizer.round_count == 0:
             new_vectors.update(parent.vectors)
+        if is_first or published is not None:  # The log retains a round's inputs only between these two.
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
-            if parent.checkpoint.optimizer.summary_phase and parent.reference_blob:  # It is the pilot's.
+            blobs |= parent.table_blobs
+            if parent.reference_blob:
                 blobs[compute_digest(parent.reference_blob)] = parent.reference_blob
         baseline = checkpoint.review.baseline if checkpoint.review and outcome and model.converged else None
         return CommitDraft(record, blobs, reference_digest, parent.checkpoint, baseline, id_sums, new_vectors), result

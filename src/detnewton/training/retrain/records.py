@@ -109,6 +109,8 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
     reference_blob: bytes | None
     vectors: Vectors = {}
     """Those that the checkpoint names. The audit checks P1 and P3 without them."""
+    table_blobs: dict[str, bytes] = {}
+    """Those that the checkpoint names, by digest, if this process has built it."""
 
     @classmethod
     def load(cls, checkpoint_blob: bytes, reference_blob: bytes | None) -> Self:
