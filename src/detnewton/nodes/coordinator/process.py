@@ -92,6 +92,8 @@ async def open_replica(config: DeploymentConfig, name: str, config_path: Path | 
             )
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history, consensus.evictions)
+        if consensus.reconfiguration:  # No wait precedes this, so no peer's report has been read yet.
+            consensus.reconfiguration.membership.get_base_cluster_id = history.get_base_cluster_id
         ca_certificate = credentials.tls.ca_certificate_path.read_text() if credentials.tls else None
 
         async def store_replica_list() -> None:

@@ -164,6 +164,11 @@ class History:
             cluster_id=self._index.state.head.committed_cluster_id,
         )
 
+    def get_base_cluster_id(self) -> str:
+        """Return "" while the disk holds no commit."""
+        head = self._index.state.head
+        return head.base_cluster_id if head.committed_cluster_id else ""
+
     async def store_replica_list(self, replicas: ReplicaList) -> None:
         """Tell backups of this replica whom to ask. A failed write is repeated by the repair.
 

@@ -40,6 +40,8 @@ from detnewton.training.retrain.instructions import Commit
 logger = logging.getLogger(__name__)
 
 MAX_PAGE_LENGTH = 1000
+MAX_CONCURRENT_PAGE_COUNT = 2
+"""Further listings wait, because each occupies a thread of the pool that commits and peers' requests also need."""
 
 
 class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,6 +64,7 @@ class VersionLog:
         self._appender = appender
         self._waiters = ChannelWaiters(follower)
         self._page_reads = ReadCoalescer(self._read_entries, retry_interval=None)
+        self._page_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PAGE_COUNT)
         self.coefficients = CoefficientFiles(archive, follower, appender)
 
     @property
@@ -150,11 +153,12 @@ class VersionLog:
     async def _read_entries(self, versions: range) -> list[Entry]:
         """Return the entries of confirmed `versions`, newest first."""
         page: list[Entry] = []
-        for version in versions:
-            if page:
-                page.append((await self._archive.read_entry(version)).merge_parent(page[-1]).entry)
-            else:
-                page.append((await self._archive.read_resolved_entry(version)).entry)
+        async with self._page_semaphore:
+            for version in versions:
+                if page:
+                    page.append((await self._archive.read_entry(version)).merge_parent(page[-1]).entry)
+                else:
+                    page.append((await self._archive.read_resolved_entry(version)).entry)
         return page[::-1]
 
     async def read_outcome(self, retrain_id: str, *, is_head_current: bool = False) -> Entry | None:

@@ -207,7 +207,7 @@ class Peers:
         return None
 
     def _adopt_membership(self, report: Report) -> None:
-        """A disk from before a restore never leaves the phase PREPARING."""
+        """A disk from before a restore never leaves the phase PREPARING, unless its replica has run since then."""
         if report.membership and report.phase is not Phase.PREPARING:
             self.membership.adopt_membership(report.membership)
 

@@ -65,7 +65,7 @@ class MemberSupervisor:
         """Return the report for a peer. A starting member may have acknowledged writes since its disk was inspected."""
         self.state.update_report(
             silent_seconds=self._peers.get_silent_seconds(),
-            membership=self._membership.current,
+            membership=self._membership.build_reported_membership(),
             stored_generation=self._membership.stored_generation,
         )
         if self.state.report.phase is not Phase.STARTING:
@@ -109,6 +109,7 @@ class MemberSupervisor:
                 self.state.set_problem(str(error))
                 self.state.update_report(disk=Disk(None))
                 await asyncio.Event().wait()
+            self._membership.discard_foreign_membership()
         start_time = time.monotonic()
         has_been_refused = False
         while True:
