@@ -1,6 +1,7 @@
 """The client against scripted replicas on loopback, which can be stale, silent or unavailable on demand."""
 
 import contextlib
+import http.client
 import socket
 import ssl
 import subprocess
@@ -184,7 +185,9 @@ def test_untrusted_replicas_beside_unreachable_ones(states, has_worked, timeout_
     certificate_error = ssl.SSLCertVerificationError()
     certificate_error.verify_code = 20
     outcomes = {"untrusted": certificate_error, "down": ConnectionError(), "unready": [HttpResponse(503, None, b"")]}
-    endpoints = [mock.Mock(**{"send_request.return_value": HttpResponse(200, None, b"")}) for _ in range(3)]
+    endpoints = [
+        mock.Mock(**{"send_request.return_value": HttpResponse(200, http.client.HTTPMessage(), b"")}) for _ in range(3)
+    ]
     pool = ReplicaPool(endpoints, timeout_seconds, 1)
     if has_worked:
         pool.read("/v1/status")

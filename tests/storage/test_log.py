@@ -291,3 +291,26 @@ async def test_p4_waiting_reader_is_not_answered_from_a_store_read_that_started_
     await asyncio.sleep(0)
     is_released.set()
     assert (await waiter).version == 3
+
+
+async def test_listings_of_different_pages_are_limited_and_then_refused(start_replicas, monkeypatch):
+    (replica,) = await start_replicas(1)
+    for _ in range(8):
+        await replica.append_commit()
+    await replica.log.confirm_head()
+    resumed, read_versions, read_entry = asyncio.Event(), [], Archive.read_resolved_entry
+
+    async def read_after_resumption(archive, version):
+        read_versions.append(version)
+        await resumed.wait()
+        return await read_entry(archive, version)
+
+    monkeypatch.setattr(Archive, "read_resolved_entry", read_after_resumption)
+    listings = [asyncio.create_task(replica.log.read_page(before, 1)) for before in range(2, 10)]
+    await wait_until_async(lambda: len(read_versions) + sum(task.done() for task in listings) == len(listings))
+    assert len(read_versions) <= 4
+    resumed.set()
+    for version, result in enumerate(await asyncio.gather(*listings, return_exceptions=True), 1):
+        assert result[0].version == version if version in read_versions else isinstance(result, HistoryUnavailableError)
+    pages = await asyncio.gather(*(replica.log.read_page(before, 1) for before in range(2, 10)))
+    assert [page[0].version for page in pages] == list(range(1, 9))

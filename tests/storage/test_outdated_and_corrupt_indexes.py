@@ -10,7 +10,7 @@ import pytest
 from detnewton.storage.backup.operations import create_backup
 from detnewton.storage.blobs.files import read_checksummed_file, write_checksummed_file
 from detnewton.storage.consensus.store import ValueEquals
-from detnewton.storage.errors import CommitRejectedError, HistoryUnavailableError
+from detnewton.storage.errors import CommitRejectedError, CorruptFileError, HistoryUnavailableError
 from detnewton.storage.log import index as index_module
 from detnewton.storage.log.documents import find_heads
 from detnewton.storage.replication.repair import Repairer
@@ -170,3 +170,22 @@ async def test_catch_up_copies_no_expired_record_or_pruned_file_from_an_old_disk
     await leader.history.catch_up()
     assert obsolete_digests.isdisjoint(leader.index.blobs.list_digests())
     assert leader.index.blobs.read_blob(old_commits[1].coefficient_digest) == b"kept"
+
+
+@pytest.mark.parametrize("damage_file", [flip_byte, Path.unlink], ids=["altered", "deleted"])
+async def test_rebuilt_state_tells_expired_records_from_lost_ones(start_replicas, tmp_path, monkeypatch, damage_file):
+    monkeypatch.setattr("detnewton.storage.log.offline.ARRIVAL_TIMEOUT_SECONDS", 0)
+    (replica,) = await start_replicas(1, max_record_bytes=3500, maintenance_interval_seconds=0.05)
+    commits = await publish_versions(replica, 8)  # Three of them fit.
+    await wait_until_async(lambda: not replica.index.blobs.has_blob(commits[4].record_digest))
+    await replica.stop()
+    damage_file(replica.index.state_path)
+    await replica.start()
+    assert create_backup(replica.data_directory, tmp_path / "backup").version == 8
+
+    await replica.stop()
+    damage_file(replica.index.state_path)
+    replica.index.blobs.get_path(commits[5].record_digest).unlink()
+    await replica.start()
+    with pytest.raises(CorruptFileError, match="version 6"):
+        create_backup(replica.data_directory, tmp_path / "incomplete-backup")

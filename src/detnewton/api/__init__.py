@@ -26,6 +26,8 @@ CHANNEL_VERSION_HEADER = "X-Detnewton-Channel-Version"
 """In a 204 for a channel: its version, or 0. In a long poll: the version below which the poll ends, as on deletion."""
 LEADER_HEADER = "X-Detnewton-Leader-Url"
 """In a follower's answer to a long poll of a model: the leader's URL, which the client's failover tries last."""
+REPLICA_URLS_HEADER = "X-Detnewton-Replica-Urls"
+"""In the answer to an authorized request over TLS: the current replicas' URLs, separated by spaces."""
 EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
 """Marks a write that is forwarded to the leader, and the leader's response to a long poll."""
 MAX_WAIT_SECONDS = 300.0

@@ -6,6 +6,7 @@ import ssl
 import time
 import weakref
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -58,7 +59,8 @@ class _IdleConnection(NamedTuple):
 class Endpoint:
     """A connection serves one request at a time, so one endpoint can be shared by threads and across forks."""
 
-    def __init__(self, url: str, token: str, ca_file: str | None) -> None:
+    def __init__(self, url: str, token: str, ca_file: str | None, ssl_context: ssl.SSLContext | None = None) -> None:
+        """`ssl_context` has already loaded `ca_file`."""
         self.url = url
         validate_token_destination(url)
         parts = urlsplit(url)
@@ -71,9 +73,18 @@ class Endpoint:
         self._host = str(parts.hostname)
         self._path_prefix = parts.path.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._ssl_context = _create_ssl_context(ca_file) if parts.scheme == "https" else None
+        self._ssl_context = (ssl_context or _create_ssl_context(ca_file)) if parts.scheme == "https" else None
         self._idle_connections: list[_IdleConnection] = []
         weakref.finalize(self, _close_connections, self._idle_connections)
+        self._token, self._ca_file = token, ca_file
+
+    def create_peer(self, url: str) -> "Endpoint | None":
+        """Return an endpoint with the same token, or None unless `ca_file` authenticates both this one and `url`."""
+        if self._ssl_context is None or self._ca_file is None or not url.startswith("https://"):
+            return None
+        with suppress(InputError):
+            return Endpoint(url, self._token, self._ca_file, self._ssl_context)
+        return None
 
     def send_request(
         self,

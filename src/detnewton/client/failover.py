@@ -7,7 +7,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from http import HTTPStatus
 from urllib.parse import urlencode
@@ -21,6 +21,7 @@ from detnewton.api import (
     HEARTBEAT_OPTION,
     LEADER_HEADER,
     MAX_WAIT_SECONDS,
+    REPLICA_URLS_HEADER,
     Health,
 )
 from detnewton.client.endpoint import Endpoint, HttpResponse
@@ -65,8 +66,14 @@ class _EndpointOrder:
 
     def rotate_to_endpoint(self, endpoint: Endpoint) -> None:
         endpoints = self._endpoints
-        index = endpoints.index(endpoint)
+        index = endpoints.index(endpoint) if endpoint in endpoints else 0
         self._endpoints = endpoints[index:] + endpoints[:index]
+
+    def prepend_endpoints(self, endpoints: list[Endpoint]) -> None:
+        self._endpoints = list(dict.fromkeys([*endpoints, *self._endpoints]))
+
+    def remove_endpoints(self, endpoints: Collection[Endpoint]) -> None:
+        self._endpoints = [endpoint for endpoint in self._endpoints if endpoint not in endpoints]
 
     def promote_endpoint(self, endpoint: Endpoint) -> None:
         self._endpoints = sorted(self._endpoints, key=lambda other: other is not endpoint)
@@ -76,7 +83,10 @@ class _EndpointOrder:
 
 
 class ReplicaPool:
-    """Sends each request to the replica that last answered, and on failure to the others in turn."""
+    """Sends each request to the replica that last answered, and on failure to the others in turn.
+
+    The replicas that are not among `endpoints` are learned from responses, and used once all of those have failed.
+    """
 
     def __init__(self, endpoints: list[Endpoint], timeout_seconds: float, request_timeout_seconds: float) -> None:
         self._endpoints = endpoints
@@ -88,6 +98,8 @@ class ReplicaPool:
         self._avoided_epoch: str | None = None
         self._rebalance_time = time.monotonic() + _RANDOM.uniform(*REBALANCE_SECONDS)
         self._has_had_response = False
+        self._learned_endpoints: list[Endpoint] = []
+        self._replica_urls_text: str | None = None
 
     def read(
         self,
@@ -122,7 +134,7 @@ class ReplicaPool:
 
         The others are asked together, as soon as the first is slow or the caller wants a second response.
         """
-        first, *others = self._request_order.list_endpoints()
+        first, *others = endpoints = self._list_candidates(self._request_order)
         failures: list[OSError | http.client.HTTPException] = []
 
         def start_read(endpoint: Endpoint) -> Future[HttpResponse]:
@@ -141,11 +153,11 @@ class ReplicaPool:
                     continue
                 self._has_had_response = True
                 if not _is_retryable(response):
-                    self._request_order.rotate_to_endpoint(endpoint)
+                    self._record_answer(self._request_order, endpoint, response)
                     yield _check_status(response)
             requests |= {start_read(endpoint): endpoint for endpoint in others}
             others = []
-        if sum(map(_is_untrusted, failures)) == len(self._endpoints):
+        if sum(map(_is_untrusted, failures)) == len(endpoints):
             raise _build_certificate_error(map(str, failures))
 
     def poll(
@@ -192,6 +204,8 @@ class ReplicaPool:
                 report_failure()
                 self._release_endpoint(endpoint)
                 order.demote_endpoint(endpoint)
+            else:
+                self._learn_endpoints(endpoint, response)
         if response is None:
             timeout_seconds = min(max_wait_seconds, SHORT_POLL_SECONDS) + self._timeout_seconds
             response = self._fail_over(order, send_poll, lambda response: False, timeout_seconds, report_failure)
@@ -220,6 +234,30 @@ class ReplicaPool:
 
         order = self._request_order if follows_read else self._poll_order
         return self._fail_over(order, send_download, lambda response: False, self._timeout_seconds)
+
+    def _list_candidates(self, order: _EndpointOrder) -> list[Endpoint]:
+        return list(dict.fromkeys([*order.list_endpoints(), *self._learned_endpoints]))
+
+    def _record_answer(self, order: _EndpointOrder, endpoint: Endpoint, response: HttpResponse) -> None:
+        if endpoint not in order.list_endpoints():
+            order.prepend_endpoints(self._learned_endpoints)
+        order.rotate_to_endpoint(endpoint)
+        self._learn_endpoints(endpoint, response)
+
+    def _learn_endpoints(self, endpoint: Endpoint, response: HttpResponse) -> None:
+        """A client that reaches a replica under another URL, as through a proxy, may have no route to the others."""
+        text = response.headers[REPLICA_URLS_HEADER]
+        if text in (None, self._replica_urls_text):
+            return
+        urls = {url.rstrip("/") for url in text.split()}
+        if endpoint.url.rstrip("/") not in urls:
+            return
+        urls -= {given.url.rstrip("/") for given in self._endpoints}
+        former = {learned.url: learned for learned in self._learned_endpoints}
+        endpoints = [peer for url in urls if (peer := former.pop(url, None) or endpoint.create_peer(url))]
+        self._learned_endpoints, self._replica_urls_text = _RANDOM.sample(endpoints, len(endpoints)), text
+        for order in (self._request_order, self._poll_order):
+            order.remove_endpoints(former.values())
 
     def _rebalance_polls(self) -> None:
         """Try a random replica first and the current one second, so that a restarted replica gets readers again."""
@@ -303,7 +341,7 @@ class ReplicaPool:
         backoff_seconds, is_any_trusted = FIRST_BACKOFF_SECONDS, False
         while True:
             failures, untrusted_count, stale_response = [], 0, None
-            for endpoint in order.list_endpoints():
+            for endpoint in self._list_candidates(order):
                 try:
                     response = send(endpoint)
                 except (OSError, http.client.HTTPException) as error:
@@ -317,14 +355,14 @@ class ReplicaPool:
                 elif is_stale(response):
                     stale_response = response
                 else:
-                    order.rotate_to_endpoint(endpoint)
+                    self._record_answer(order, endpoint, response)
                     return _check_status(response)
                 report_failure()
             if stale_response is not None:
                 return _check_status(stale_response)
             is_late = time.monotonic() >= deadline
-            if untrusted_count == len(self._endpoints) or (
-                untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, is_late)
+            if untrusted_count == len(failures) or (
+                untrusted_count and not is_any_trusted and self._is_ca_wrong(untrusted_count, len(failures), is_late)
             ):
                 raise _build_certificate_error(failures)
             if is_late:
@@ -332,12 +370,12 @@ class ReplicaPool:
             time.sleep(backoff_seconds)
             backoff_seconds = min(backoff_seconds * BACKOFF_GROWTH, MAX_BACKOFF_SECONDS)
 
-    def _is_ca_wrong(self, untrusted_count: int, is_late: bool) -> bool:
+    def _is_ca_wrong(self, untrusted_count: int, endpoint_count: int, is_late: bool) -> bool:
         """Judge untrusted replicas while the others are unreachable.
 
         One wrong certificate must not end a client that has worked and is waiting out an outage of the others.
         """
-        is_majority = 2 * untrusted_count > len(self._endpoints)
+        is_majority = 2 * untrusted_count > endpoint_count
         return is_majority and is_late if self._has_had_response else is_majority or is_late
 
 

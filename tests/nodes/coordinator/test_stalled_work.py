@@ -1,38 +1,19 @@
 """Open bugs that delay or fail a retrain of healthy data, or a read."""
 
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
 
-from detnewton import Client
-from detnewton.client.errors import UnavailableError
 from testing.commands import COMMAND
 from testing.deployment import run_deployment
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
 from testing.retrains import publish_retrain, run_retrain
 from testing.shards import build_columns, write_columns
-from testing.snapshot_files import write_hour, write_snapshot
+from testing.snapshot_files import write_snapshot
 from testing.waiting import wait_until
-
-
-@expect_known_issue("a client keeps the URLs that it was given")
-def test_client_reaches_a_replica_that_it_was_not_given(start_cluster, tmp_path):
-    write_hour(tmp_path / "data", 1, 1)
-    cluster = start_cluster(tmp_path / "data", "--workers=1")
-    version = publish_retrain(cluster.client, "hour-1").version
-    client = Client([cluster.get_node("replica-0")["url"]], cluster.reader_token, timeout_seconds=3)
-    wait_until(lambda: read_version(client) == version)
-    cluster.kill_node("replica-0")
-    assert cluster.client.get_model().version == version
-    check_expectation(read_version(client) == version, "no replica answered")
-
-
-def read_version(client):
-    with suppress(UnavailableError):
-        return client.get_model().version
 
 
 def test_correction_of_a_partial_model_may_lower_its_coverage(tmp_path):

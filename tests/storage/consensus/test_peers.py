@@ -48,3 +48,30 @@ async def test_outside_replica_does_not_replace_the_membership_of_the_store(tmp_
         membership.has_read_store = has_read_store
         assert await Peers(config, "a", session, membership).fetch_outside_report(replicas[3])
     assert membership.current.list_names() == list(expected_names)
+
+
+@pytest.mark.parametrize(("own_id", "expected_names"), [("initial", "abc"), ("restored-", "abcde"), ("", "abcde")])
+async def test_restored_replica_keeps_no_membership_of_an_earlier_history(tmp_path, own_id, expected_names):
+    """`c` has run since five replicas became three. The empty disk copies a restored history after its report."""
+
+    async def send_report(_):
+        report = Report("c", "", Phase.VOTING, membership=survivor.build_reported_membership())
+        return web.json_response(body=msgspec.json.encode(report))
+
+    application = web.Application()
+    application.add_routes([web.post(f"{ROUTE_PREFIX}report", send_report)])
+    async with TestServer(application) as server, aiohttp.ClientSession() as session:
+        url = str(server.make_url(""))
+        replicas = tuple(ReplicaConfig(name, url, f"https://127.0.0.1:{port}") for port, name in enumerate("abcde", 1))
+        survivor = MembershipTracker(config := ConsensusConfig(replicas), tmp_path / "c")
+        survivor.get_base_cluster_id = lambda: "initial"
+        survivor.adopt_membership(Membership(replicas[:3], generation=3))
+        membership = MembershipTracker(config, tmp_path)
+        membership.get_base_cluster_id = lambda: own_id
+        assert await Peers(config, "a", session, membership).fetch_report("c")
+    membership.write_file()
+    if not own_id:
+        membership.get_base_cluster_id = lambda: "restored-"
+        membership.discard_foreign_membership()
+    assert membership.current.list_names() == list(expected_names)
+    assert MembershipTracker(config, tmp_path).current.list_names() == list(expected_names)

@@ -45,17 +45,21 @@ def check_single_start(config: DeploymentConfig, name: str) -> None:
         check_empty_start(membership, read_predecessors(directory, name), read_replaced_names(directory, name))
 
 
+def list_replica_urls(replica: Replica) -> list[str]:
+    urls = {**replica.consensus.peer_urls, replica.identity.name: replica.identity.url}
+    reconfiguration = replica.consensus.reconfiguration
+    return [urls[name] for name in (reconfiguration.membership.current.list_names() if reconfiguration else urls)]
+
+
 def follow_replica_set(replica: Replica, store_replica_list: Callable[[], Coroutine[Any, Any, None]]) -> None:
     if replica.consensus.reconfiguration is None:
         return
     membership = replica.consensus.reconfiguration.membership
 
     def announce_urls() -> None:
-        urls, current = {**replica.consensus.peer_urls, replica.identity.name: replica.identity.url}, membership.current
-        if current.generation > FIRST_GENERATION:  # Until then, every node's configuration has them.
-            replica.leader.hub.set_replica_urls(
-                ReplicaUrls(current.generation, [urls[n] for n in current.list_names()])
-            )
+        generation = membership.current.generation
+        if generation > FIRST_GENERATION:  # Until then, every node's configuration has them.
+            replica.leader.hub.set_replica_urls(ReplicaUrls(generation, list_replica_urls(replica)))
 
     def apply_change() -> None:
         replica.history.update_peers()

@@ -81,6 +81,16 @@ class IndexState(Document, frozen=True, kw_only=True):
         return range(self.expired_version + 1, self.version + 1)
 
 
+class _Expiry(Document, frozen=True, kw_only=True):
+    """A second copy of the fields of `IndexState` that tell an expired blob from a lost one. No entry shows them."""
+
+    format_version: int = 1
+    expired_version: int = 0
+    skipped_version: int = 0
+    expired_vector_version: int = 0
+    lost_digests: frozenset[Digest] = frozenset()
+
+
 class VersionIndex:
     """The `history` directory inside `data_directory`. Until `open_for_writing` is called, nothing is modified."""
 
@@ -88,6 +98,7 @@ class VersionIndex:
         self.path = data_directory / HISTORY_DIRECTORY_NAME
         self.store_path = data_directory / "consensus"
         self.state_path = self.path / "state"
+        self.expiry_path = self.path / "expiry"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
         self.spare_path = self.path / "spare"
@@ -97,6 +108,7 @@ class VersionIndex:
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
+        self._stored_expiry = _Expiry()
         self._lock = threading.RLock()
         self.outcomes = OutcomeIndex(
             self.path / "outcomes",
@@ -182,13 +194,29 @@ class VersionIndex:
 
     def recover_state(self) -> IndexState:
         """Return the state, extended by the entries that follow it. A lost or corrupt one is rebuilt from them."""
-        state = IndexState()
-        if self.state_path.exists():
-            try:
-                state = self.read_state()
-            except CorruptFileError as error:
+        try:
+            state = self._find_trailing_entries(self.read_state())
+        except CorruptFileError as error:
+            if self.state_path.exists():
                 logger.warning("rebuilding the index state: %s", error)
-        return self._recover_head(self._find_trailing_entries(state))
+            state = self._rebuild_state()
+        return self._recover_head(state)
+
+    def _rebuild_state(self) -> IndexState:
+        expiry = self._read_expiry()
+        state = self._find_trailing_entries(IndexState(lost_digests=expiry.lost_digests))
+        max_version = max(state.version - 1, 0)
+        state = msgspec.structs.replace(
+            state,
+            skipped_version=min(expiry.skipped_version, max_version),
+            expired_vector_version=expiry.expired_vector_version,
+        )
+        return _apply_expiry(state, min(expiry.expired_version, max_version))
+
+    def _read_expiry(self) -> _Expiry:
+        with suppress(CorruptFileError):
+            return decode_document(read_checksummed_file(self.expiry_path), _Expiry, self.expiry_path)
+        return _Expiry()
 
     def _recover_head(self, state: IndexState) -> IndexState:
         """Give `state` the oldest root that names its last entry, unless another root has the same sequence number.
@@ -211,7 +239,7 @@ class VersionIndex:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for directory in (self.versions_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
-        self.state = state
+        self.state, self._stored_expiry = state, self._read_expiry()
         self.outcomes.open_for_writing(state.outcome_names_checksum, has_entries=state.version > 0)
         try:
             sync_path(self.versions_path)
@@ -284,8 +312,10 @@ class VersionIndex:
             sync_path(self.path)
 
     def repair_metadata(self) -> None:
-        """Rewrite the files `state` and `replicas` from memory if one of them is corrupt."""
+        """Rewrite the files `state`, `expiry` and `replicas` from memory if one of them is corrupt."""
         with self._lock:
+            self._stored_expiry = self._read_expiry()
+            self._write_expiry()
             try:
                 self.read_state()
                 if self._replica_list is not None and self.read_replica_list() != self._replica_list:
@@ -308,10 +338,8 @@ class VersionIndex:
         """Allow the records up to `version` to be deleted, except the newest."""
         with self._lock:
             expired_version = max(self.state.expired_version, min(version, self.state.version - 1))
-            changes = {"expired_version": expired_version}
-            if expired_version > self.state.complete_version:
-                changes |= {"complete_version": expired_version, "deferred_version": expired_version}
-            self.update_state(**changes)
+            if (state := _apply_expiry(self.state, expired_version)) != self.state:
+                self._write_state(state)
 
     def expire_vectors(self, digests: set[str]) -> None:
         """Delete the vectors `digests`, and record their versions in `expired_vector_version`."""
@@ -384,6 +412,27 @@ class VersionIndex:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
         sync_path(self.path)
         self.state = state
+        self._write_expiry()
+
+    def _write_expiry(self) -> None:
+        """A full disk must still expire records, so a failed write is left to the next call."""
+        expiry = _Expiry(
+            expired_version=self.state.expired_version,
+            skipped_version=self.state.skipped_version,
+            expired_vector_version=self.state.expired_vector_version,
+            lost_digests=self.state.lost_digests,
+        )
+        if expiry != self._stored_expiry:
+            with suppress(OSError):
+                write_checksummed_file(self.expiry_path, msgspec.json.encode(expiry), self._temporary_directory)
+                sync_path(self.path)
+                self._stored_expiry = expiry
+
+
+def _apply_expiry(state: IndexState, expired_version: int) -> IndexState:
+    if expired_version > state.complete_version:
+        state = msgspec.structs.replace(state, complete_version=expired_version, deferred_version=expired_version)
+    return msgspec.structs.replace(state, expired_version=expired_version)
 
 
 def _format_version(version: int) -> str:

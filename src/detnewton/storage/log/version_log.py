@@ -17,6 +17,7 @@ from detnewton.storage.consensus.store import Condition, Writes
 from detnewton.storage.errors import (
     CommitDelayedError,
     CommitRejectedError,
+    HistoryUnavailableError,
     InvalidCommitError,
     UnknownVersionError,
     UploadTooLargeError,
@@ -42,6 +43,8 @@ logger = logging.getLogger(__name__)
 MAX_PAGE_LENGTH = 1000
 MAX_CONCURRENT_PAGE_COUNT = 2
 """Further listings wait, because each occupies a thread of the pool that commits and peers' requests also need."""
+PAGE_QUEUE_TIMEOUT_SECONDS = 2.0
+"""Below a client's default request timeout, so that the queue holds no listing that its client has abandoned."""
 
 
 class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
@@ -153,12 +156,19 @@ class VersionLog:
     async def _read_entries(self, versions: range) -> list[Entry]:
         """Return the entries of confirmed `versions`, newest first."""
         page: list[Entry] = []
-        async with self._page_semaphore:
+        try:
+            async with asyncio.timeout(PAGE_QUEUE_TIMEOUT_SECONDS):
+                await self._page_semaphore.acquire()
+        except TimeoutError:
+            raise HistoryUnavailableError("too many concurrent listings of versions: try again") from None
+        try:
             for version in versions:
                 if page:
                     page.append((await self._archive.read_entry(version)).merge_parent(page[-1]).entry)
                 else:
                     page.append((await self._archive.read_resolved_entry(version)).entry)
+        finally:
+            self._page_semaphore.release()
         return page[::-1]
 
     async def read_outcome(self, retrain_id: str, *, is_head_current: bool = False) -> Entry | None:

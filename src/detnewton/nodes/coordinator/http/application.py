@@ -7,7 +7,7 @@ from functools import partial
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
+from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, REPLICA_URLS_HEADER, ErrorCode
 from detnewton.api.openapi import build_openapi_document
 from detnewton.api.routes import ROUTES, Access, Route
 from detnewton.control.errors import ApiError
@@ -17,6 +17,7 @@ from detnewton.nodes.coordinator.http.call import Call, create_error_response, c
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, REACHABILITY_PATH, Replica
+from detnewton.nodes.coordinator.replica_set import list_replica_urls
 from detnewton.nodes.dashboard.routes import get_dashboard_routes
 from detnewton.security.credentials import ReplicaCredentials
 from detnewton.security.http import get_bearer_token
@@ -98,7 +99,10 @@ def _bind_route(replica: Replica, credentials: ReplicaCredentials, route: Route)
     async def handle_request(request: web.Request) -> web.StreamResponse:
         if route.access != Access.PUBLIC:
             _authorize_request(request, credentials, _ALLOWED_ROLES[route.access])
-        return await handler(await decode_call(replica, route, request))
+        response = await handler(await decode_call(replica, route, request))
+        if route.access != Access.PUBLIC and credentials.tls and not response.prepared:
+            response.headers[REPLICA_URLS_HEADER] = " ".join(list_replica_urls(replica))
+        return response
 
     return handle_request
 
