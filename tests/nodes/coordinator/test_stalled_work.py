@@ -8,7 +8,6 @@ import pytest
 
 from testing.commands import COMMAND
 from testing.deployment import run_deployment
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.processes import run_process
 from testing.retrains import publish_retrain, run_retrain
 from testing.shards import build_columns, write_columns
