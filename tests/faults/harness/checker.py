@@ -26,8 +26,8 @@ from tests.faults.harness.training_data import compute_gap, find_window
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
 GAP_TOLERANCE = 1e-8
-_MAX_DEVIATION_COUNT = 6
-"""The gate needs a gain of 3 standard errors, and an hour's sample can hide 3 more."""
+_MAX_DEVIATION_COUNT = 4
+"""The gate needs a gain of 1 standard error, and an hour's sample can hide 3 more."""
 _CANCELLED_REASON = "cancelled by an operator"
 
 
@@ -63,10 +63,8 @@ def check_history(cluster, final_models, findings):
     _check_channels(entries, findings)
     previous, previous_by_target, attempts, used_cancellations = None, {}, {}, set()
     for version, (entry, *_) in entries.items():
-        for site in (sites := entry["model"].get("suspended_sites", [])):
-            source = entries[entry["source_version"]][0]["model"] if entry["source_version"] in entries else {}
-            is_suspended = version in history.suspensions.get(site, ()) or sites == source.get("suspended_sites")
-            findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
+        check_suspended_sites(entries, version, history, findings)
+        sites = entry["model"].get("suspended_sites", [])
         settings = history.requested_settings[*_get_target(entry), entry["model"]["snapshot"]]
         window = find_window(cluster.snapshots, settings, sites, _list_skipped_snapshots(entry["model"], settings))
         _check_settings(entry["model"], settings, findings)
@@ -99,6 +97,20 @@ def check_history(cluster, final_models, findings):
     _check_repetitions(history, entries, attempts, findings)
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
+
+
+def check_suspended_sites(entries, version, history, findings):
+    """A revert and a renewal repeat an earlier version's model, so they have exactly that version's sites."""
+    entry = entries[version][0]
+    sites = entry["model"].get("suspended_sites", [])
+    published_version = entry["models"][entry["model_name"]]["published_version"]
+    if source := entries.get(published_version if entry["is_renewal"] else entry["source_version"]):
+        is_equal = sites == source[0]["model"].get("suspended_sites", [])
+        findings.require(is_equal, "P3", f"version {version} omits {sites}, unlike the version that it repeats")
+        return
+    for site in sites:
+        is_suspended = version in history.suspensions.get(site, ())
+        findings.require(is_suspended, "P3", f"version {version} omits {site}, which no operator had suspended")
 
 
 def _get_target(entry):
@@ -255,8 +267,8 @@ def _lacks_rows_of_served_window(status, history, entries):
 def _check_rejection(entries, version, archive, snapshots, findings):
     """A rejected id model is worse than the one in service on a large, fresh sample of its hour.
 
-    If the ids have drifted between them, a gain within the hour's noise is only counted: it is the open bug of
-    `test_rejected_id_models.py`.
+    If the ids have drifted between them, a gain within the hour's noise is only counted: see
+    journal/bugs/validation/smaller-hour-of-drifting-ids-is-rejected.md.
     """
     model = entries[version][0]["model"]
     served = next(filter(_is_published, _list_earlier_entries(entries, version)))["model"]

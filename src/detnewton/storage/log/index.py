@@ -21,7 +21,7 @@ from detnewton.storage.blobs.files import (
 from detnewton.storage.blobs.store import BlobDirectory
 from detnewton.storage.errors import CorruptFileError, HistoryConflictError, HistoryUnavailableError
 from detnewton.storage.log.documents import Root, collect_document_digests, decode_root, find_heads
-from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, resolve_entry
+from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry, Entry, resolve_entry
 from detnewton.storage.log.head import Head, build_legacy_head
 from detnewton.storage.log.outcomes import OutcomeIndex
 from detnewton.storage.log.packs import PackDirectory
@@ -66,12 +66,29 @@ class IndexState(Document, frozen=True, kw_only=True):
     """By replica name. Every acknowledgement since this was written has named those replicas: see `replication`."""
     outcome_names_checksum: int | None = None
     """Of the files that `outcomes` must have, or None if those are unknown."""
+    vector_ranges: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of the versions whose vectors the replica had when it indexed them. Only the audit reads it."""
+    expired_vector_version: int = 0
+    """Up to it, `history.max_vector_bytes` may have deleted vectors."""
+
+    def has_received_vectors(self, version: int) -> bool:
+        return any(first <= version <= last for first, last in self.vector_ranges)
 
     def must_hold_coefficients(self, version: int) -> bool:
         return max(self.deferred_version, self.skipped_version) < version <= self.complete_version
 
     def get_retained_versions(self) -> range:
         return range(self.expired_version + 1, self.version + 1)
+
+
+class _Expiry(Document, frozen=True, kw_only=True):
+    """A second copy of the fields of `IndexState` that tell an expired blob from a lost one. No entry shows them."""
+
+    format_version: int = 1
+    expired_version: int = 0
+    skipped_version: int = 0
+    expired_vector_version: int = 0
+    lost_digests: frozenset[Digest] = frozenset()
 
 
 class VersionIndex:
@@ -81,6 +98,7 @@ class VersionIndex:
         self.path = data_directory / HISTORY_DIRECTORY_NAME
         self.store_path = data_directory / "consensus"
         self.state_path = self.path / "state"
+        self.expiry_path = self.path / "expiry"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
         self.spare_path = self.path / "spare"
@@ -90,6 +108,7 @@ class VersionIndex:
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None
+        self._stored_expiry = _Expiry()
         self._lock = threading.RLock()
         self.outcomes = OutcomeIndex(
             self.path / "outcomes",
@@ -175,13 +194,29 @@ class VersionIndex:
 
     def recover_state(self) -> IndexState:
         """Return the state, extended by the entries that follow it. A lost or corrupt one is rebuilt from them."""
-        state = IndexState()
-        if self.state_path.exists():
-            try:
-                state = self.read_state()
-            except CorruptFileError as error:
+        try:
+            state = self._find_trailing_entries(self.read_state())
+        except CorruptFileError as error:
+            if self.state_path.exists():
                 logger.warning("rebuilding the index state: %s", error)
-        return self._recover_head(self._find_trailing_entries(state))
+            state = self._rebuild_state()
+        return self._recover_head(state)
+
+    def _rebuild_state(self) -> IndexState:
+        expiry = self._read_expiry()
+        state = self._find_trailing_entries(IndexState(lost_digests=expiry.lost_digests))
+        max_version = max(state.version - 1, 0)
+        state = msgspec.structs.replace(
+            state,
+            skipped_version=min(expiry.skipped_version, max_version),
+            expired_vector_version=expiry.expired_vector_version,
+        )
+        return _apply_expiry(state, min(expiry.expired_version, max_version))
+
+    def _read_expiry(self) -> _Expiry:
+        with suppress(CorruptFileError):
+            return decode_document(read_checksummed_file(self.expiry_path), _Expiry, self.expiry_path)
+        return _Expiry()
 
     def _recover_head(self, state: IndexState) -> IndexState:
         """Give `state` the oldest root that names its last entry, unless another root has the same sequence number.
@@ -204,7 +239,7 @@ class VersionIndex:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for directory in (self.versions_path, self.blobs.path, self._temporary_directory):
             create_directory(directory)
-        self.state = state
+        self.state, self._stored_expiry = state, self._read_expiry()
         self.outcomes.open_for_writing(state.outcome_names_checksum, has_entries=state.version > 0)
         try:
             sync_path(self.versions_path)
@@ -277,8 +312,10 @@ class VersionIndex:
             sync_path(self.path)
 
     def repair_metadata(self) -> None:
-        """Rewrite the files `state` and `replicas` from memory if one of them is corrupt."""
+        """Rewrite the files `state`, `expiry` and `replicas` from memory if one of them is corrupt."""
         with self._lock:
+            self._stored_expiry = self._read_expiry()
+            self._write_expiry()
             try:
                 self.read_state()
                 if self._replica_list is not None and self.read_replica_list() != self._replica_list:
@@ -301,10 +338,23 @@ class VersionIndex:
         """Allow the records up to `version` to be deleted, except the newest."""
         with self._lock:
             expired_version = max(self.state.expired_version, min(version, self.state.version - 1))
-            changes = {"expired_version": expired_version}
-            if expired_version > self.state.complete_version:
-                changes |= {"complete_version": expired_version, "deferred_version": expired_version}
-            self.update_state(**changes)
+            if (state := _apply_expiry(self.state, expired_version)) != self.state:
+                self._write_state(state)
+
+    def expire_vectors(self, digests: set[str]) -> None:
+        """Delete the vectors `digests`, and record their versions in `expired_vector_version`."""
+        with suppress(OSError):  # On a full disk, the deletion must come first.
+            self._raise_expired_vector_version(digests)
+        self.blobs.collect_blobs(digests)
+        self._raise_expired_vector_version(digests)  # A round that names one may have been indexed meanwhile.
+
+    def _raise_expired_vector_version(self, digests: set[str]) -> None:
+        with self._lock:
+            state = self.state
+        for version in range(state.version, max(state.expired_version, state.expired_vector_version), -1):
+            if not digests.isdisjoint(self.read_entry(version).entry.vector_digests):
+                self.update_state(expired_vector_version=version)
+                return
 
     def clear_deferred_version(self, expected_version: int) -> None:
         with self._lock:
@@ -340,7 +390,18 @@ class VersionIndex:
             digest=encoded.digest,
             complete_version=entry.version if is_complete else state.complete_version,
             coefficient_versions=entry.update_coefficient_versions(state.coefficient_versions),
+            vector_ranges=self._extend_vector_ranges(state, entry),
         )
+
+    def _extend_vector_ranges(self, state: IndexState, entry: Entry) -> tuple[tuple[int, int], ...]:
+        """An entry without vectors extends a range, but starts none."""
+        ranges = [(first, last) for first, last in state.vector_ranges if last > state.expired_version]
+        if all(map(self.blobs.has_blob, entry.vector_digests)):
+            if ranges and ranges[-1][1] == state.version:
+                ranges[-1] = ranges[-1][0], entry.version
+            elif entry.vector_digests:
+                ranges.append((entry.version, entry.version))
+        return tuple(ranges)
 
     def _write_entries(self, entries: Sequence[EncodedEntry]) -> None:
         contents = {_format_version(item.entry.version): (item.digest, item.data) for item in entries}
@@ -351,6 +412,27 @@ class VersionIndex:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
         sync_path(self.path)
         self.state = state
+        self._write_expiry()
+
+    def _write_expiry(self) -> None:
+        """A full disk must still expire records, so a failed write is left to the next call."""
+        expiry = _Expiry(
+            expired_version=self.state.expired_version,
+            skipped_version=self.state.skipped_version,
+            expired_vector_version=self.state.expired_vector_version,
+            lost_digests=self.state.lost_digests,
+        )
+        if expiry != self._stored_expiry:
+            with suppress(OSError):
+                write_checksummed_file(self.expiry_path, msgspec.json.encode(expiry), self._temporary_directory)
+                sync_path(self.path)
+                self._stored_expiry = expiry
+
+
+def _apply_expiry(state: IndexState, expired_version: int) -> IndexState:
+    if expired_version > state.complete_version:
+        state = msgspec.structs.replace(state, complete_version=expired_version, deferred_version=expired_version)
+    return msgspec.structs.replace(state, expired_version=expired_version)
 
 
 def _format_version(version: int) -> str:
