@@ -17,5 +17,10 @@ def list_retrain_problems(client):
     return [(item.retrain_id, item.cause) for item in client.get_status().problems if item.retrain_id]
 
 
+def list_cancelled_ids(client):
+    """Return the id of each cancelled retrain that its model's record names as the last one."""
+    return [model.retrain_id for model in client.get_status().models if model.is_retrain_cancelled]
+
+
 def get_data_directory(cluster, name):
     return Path(cluster.get_node(name)["data_directory"])

@@ -14,7 +14,7 @@ from testing.retrains import retrain_hour
 from testing.snapshot_files import deliver_snapshot, write_hours
 from testing.waiting import wait_until
 from tests.storage import breakpoint_replica
-from tests.storage.clusters import REPLICA_NAMES, get_data_directory, list_retrain_problems
+from tests.storage.clusters import REPLICA_NAMES, get_data_directory, list_cancelled_ids
 
 REASON = "cancelled by an operator"
 
@@ -36,7 +36,7 @@ def is_cancelled(cluster, url, retrain_id, former_revision):
     """A cancellation changes the documents of the retrain, the model and the cluster. Assert that they agree."""
     client = Client(url, cluster.operator_token)
     is_retrain_changed = client.get_retrain(retrain_id).reason == REASON
-    is_model_changed = (retrain_id, REASON) in list_retrain_problems(client)
+    is_model_changed = retrain_id in list_cancelled_ids(client)
     assert is_retrain_changed == is_model_changed == (read_revision(url) > former_revision)
     return is_retrain_changed
 

@@ -5,7 +5,7 @@ import pytest
 from testing.retrains import retrain_hour
 from testing.snapshot_files import write_hours
 from testing.waiting import wait_until
-from tests.storage.clusters import list_retrain_problems, restore_cluster
+from tests.storage.clusters import list_cancelled_ids, list_retrain_problems, restore_cluster
 
 
 @pytest.mark.parametrize("minimum_version", [0, 60])
@@ -28,14 +28,15 @@ def test_status_reports_a_cancellation_after_a_restore_until_the_request_is_repe
     (data_directory / "hour-1").rename(tmp_path / "late")
     cancelled = original.client.cancel_retrain(original.client.submit_retrain("hour-1"))
     client = restore_cluster(start_cluster, tmp_path, original, 60)
-    assert wait_until(lambda: list_retrain_problems(client)) == [(cancelled.id, cancelled.reason)]
+    assert wait_until(lambda: list_cancelled_ids(client)) == [cancelled.id]
+    assert client.get_retrain(cancelled.id).reason == cancelled.reason
 
     (tmp_path / "late").rename(data_directory / "hour-1")
     (data_directory / "hour-1/_SUCCESS").touch()
     client.set_schedule(enabled=True)
     assert wait_until(lambda: client.get_schedule().last_retrain_id) == cancelled.id
     assert client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=120).state == "published"
-    assert list_retrain_problems(client) == []
+    assert list_retrain_problems(client) == list_cancelled_ids(client) == []
 
 
 def test_queued_retrain_runs_after_a_restore(start_cluster, tmp_path):
