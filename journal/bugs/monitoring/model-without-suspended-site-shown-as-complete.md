@@ -4,8 +4,8 @@
 
 **Cause.** Coverage is a share of the sites that are not suspended, and only the model's own JSON had `suspended_sites`.
 
-**Fix.** A listed version and a retrain's status have `suspended_sites`. The tiles, the tables, `status` and `model list` name those sites beside the coverage or the snapshot. While such a model is in service, `status` has a warning and `model_published_suspended_sites` counts its sites. The table of sites says suspended.
+**Fix.** A listed version and a retrain's status have `suspended_sites`. The tiles, the tables, `status`, `model list`, `retrain --wait` and `backtest` name those sites beside the coverage or the snapshot. While such a model is in service, `status` has a warning and `model_published_suspended_sites` counts its sites. The table of sites says suspended.
 
-**Test.** `test_model_without_a_suspended_site_is_not_shown_as_complete` in `tests/nodes/dashboard/test_statements.py`.
+**Test.** `test_model_without_a_suspended_site_is_not_shown_as_complete` and `test_retrain_and_backtest_commands_name_a_suspended_site` in `tests/nodes/dashboard/test_statements.py`.
 
 **Cost.** New API fields and one gauge. The time is not measured.

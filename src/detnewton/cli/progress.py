@@ -20,6 +20,7 @@ class ProgressPrinter:
         self._printed_version = 0
         self._printed_reason = ""
         self._printed_snapshots: set[str] = set()
+        self._printed_sites: list[str] = []
         self._printed_at = time.monotonic()
 
     def print_skipped_snapshots(self, status: RetrainStatus) -> None:
@@ -30,6 +31,9 @@ class ProgressPrinter:
 
     def print_changes(self, status: RetrainStatus) -> None:
         self.print_skipped_snapshots(status)
+        if status.suspended_sites and status.suspended_sites != self._printed_sites:
+            print_progress(f"the retrain and its coverage omit the suspended sites {', '.join(status.suspended_sites)}")
+        self._printed_sites = status.suspended_sites
         for overview in status.rounds:
             if overview.version > self._printed_version:
                 if not self._printed_version:

@@ -30,6 +30,8 @@ class BacktestStep(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     round_count: int = 0
     coverage: float | None = None
+    suspended_sites: list[str] = []
+    """Neither `coverage` nor `evaluation` counts their rows."""
 
 
 class BacktestReport(msgspec.Struct, frozen=True):
@@ -63,6 +65,7 @@ def train_chain(snapshots: Iterable[str], run_candidate: Callable[[str, int], Re
             reason=status.reason,
             round_count=status.round_count,
             coverage=status.rounds[-1].coverage if status.rounds else None,
+            suspended_sites=status.suspended_sites,
         )
         if version is not None and not is_rejected:
             baseline_version, baseline_snapshot = version, snapshot

@@ -1,12 +1,13 @@
 """What the dashboard, `status` and the metrics state about omitted data, id models and an operator's own actions."""
 
+import itertools
 import json
 from contextlib import suppress
 
 import numpy as np
 from playwright.sync_api import expect
 
-from detnewton.client.errors import NotFoundError
+from detnewton.errors import DetnewtonError
 from testing.commands import run_command
 from testing.http import send_request
 from testing.retrains import publish_retrain, run_retrain
@@ -19,7 +20,8 @@ def open_dashboard(page, cluster, fragment=""):
 
 
 def suspend_known_site(client, site):
-    with suppress(NotFoundError):
+    """The request is refused until the leader has stored a worker of `site` and one of another site."""
+    with suppress(DetnewtonError):
         return client.suspend_site(site)
 
 
@@ -70,6 +72,19 @@ def test_model_without_a_suspended_site_is_not_shown_as_complete(start_cluster, 
     expect(page.locator("#problems")).to_have_text("No problems.")
     expect(page.locator("#summary")).to_contain_text("nothing is missing")
     assert f"{gauge} 0.0" in read_metrics(cluster)
+
+
+def test_retrain_and_backtest_commands_name_a_suspended_site(start_cluster, tmp_path):
+    for hour, site in itertools.product((1, 2), (0, 1)):
+        path = tmp_path / f"data/hour-{hour}/region=site-{site}/part.parquet"
+        write_columns(path, build_columns(4000, seed=(hour, site)))
+        (path.parents[1] / "_SUCCESS").touch()
+    options = "--workers=2", "--sites=2", "--set=snapshots.site_partition=region"
+    cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
+    wait_until(lambda: suspend_known_site(cluster.client, "site-1"))
+    result = run_command("retrain", "hour-1", "--wait", "--state-directory", cluster.state_directory)
+    assert "its coverage omit the suspended sites site-1" in result.stderr
+    assert read_output(cluster, "backtest", "--first=hour-1", "--last=hour-2").count("100.0% without site-1") == 2
 
 
 def test_workers_panel_shows_the_progress_of_the_selected_model(start_cluster, tmp_path, page):

@@ -15,6 +15,7 @@ import msgspec
 from detnewton.api import RetrainStatus
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.metrics import EVALUATION_HEADER, format_evaluation
+from detnewton.cli.model_table import describe_omitted_sites
 from detnewton.cli.options import (
     add_json_option,
     add_pool_options,
@@ -168,10 +169,11 @@ def _encode_csv(report: "BacktestReport") -> bytes:
     evaluation_names = [*Evaluation.__struct_fields__, "weight_sum", "is_estimate"]
     step_names = ["version", "round_count", "coverage", "reason"]
     writer = csv.writer(output := io.StringIO(), lineterminator="\n")
-    writer.writerow(["snapshot", "scored_snapshot", *evaluation_names, "outcome", *step_names])
+    writer.writerow(["snapshot", "scored_snapshot", *evaluation_names, "outcome", *step_names, "suspended_sites"])
     for step in report.steps:
         cells = [step.snapshot, step.scored_snapshot, *(getattr(step.evaluation, n, None) for n in evaluation_names)]
-        writer.writerow([*cells, _describe_outcome(step), *(getattr(step, name) for name in step_names)])
+        cells += [_describe_outcome(step), *(getattr(step, name) for name in step_names)]
+        writer.writerow([*cells, ",".join(step.suspended_sites)])
     return output.getvalue().encode()
 
 
@@ -179,8 +181,8 @@ def _describe_report(report: "BacktestReport") -> str:
     rows = []
     for step in report.steps:
         outcome = _describe_outcome(step)
-        if step.coverage is not None and step.coverage < 1:
-            outcome += f", coverage {step.coverage:.1%}"
+        if step.coverage is not None and (step.coverage < 1 or step.suspended_sites):
+            outcome += f", coverage {step.coverage:.1%}{describe_omitted_sites(step.suspended_sites)}"
         if step.evaluation and step.evaluation.is_estimate:
             outcome += ", metrics estimated from summaries"
         metrics = format_evaluation(step.evaluation)

@@ -262,7 +262,9 @@ def _check_omitted_sites(model: ModelStatus, suspended_sites: Sequence[str]) -> 
         message=f"Version {published.version}{_qualify_model(model.name)} is in service, and lacks the rows of "
         f"{list_names(published.suspended_sites)}.",
         cause="it was trained during a site's suspension, and its coverage is a share of the other sites' rows",
-        actions=[Action(f"The suspension has ended, so {remedy}" if is_resumed else f"After `site resume`, {remedy}")],
+        actions=[
+            Action(f"The suspension has ended, so {remedy}" if is_resumed else f"Once the suspension ends, {remedy}")
+        ],
         model=model.name,
         retrain_id=published.retrain_id,
     )
