@@ -53,8 +53,13 @@ def test_rounds_of_a_backup_are_unavailable_and_not_expired(start_id_cluster, tm
 
 
 def test_size_limit_expires_old_vectors_and_hides_no_loss_of_a_newer_one(start_id_cluster):
-    cluster = start_id_cluster("--set=history.max_vector_bytes=6000", "--set=history.maintenance_interval_seconds=0.2")
+    cluster = start_id_cluster()
     status = publish_retrain(cluster.client, "hour-1")
+    cluster.stop()
+    index = VersionIndex(cluster.state_directory / "replicas/replica-0")
+    last_round_bytes = sum(map(index.blobs.get_size, index.read_entry(status.version).entry.vector_digests))
+    limit_option = f"--set=history.max_vector_bytes={last_round_bytes}"
+    cluster = start_id_cluster(limit_option, "--set=history.maintenance_interval_seconds=0.2")
     wait_until(lambda: get_counts(cluster.state_directory)[1])
     cluster.stop()
     replayed_count, expired_count, unavailable_count = get_counts(cluster.state_directory)

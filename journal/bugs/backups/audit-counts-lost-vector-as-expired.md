@@ -7,6 +7,7 @@
 **Fix.** `history/state` has `vector_ranges`, the versions whose vectors the replica had when it indexed them, and `expired_vector_version`, which is raised when the limit deletes some.
 If a replica received a round's vectors and has not expired them, and one is on no audited disk, the audit exits 1 after its other checks.
 Rounds whose vectors no audited disk is known to have received, as in a backup, are counted as `unavailable_count`, with a line that P5 is unchecked. So are those that an earlier release indexed, because it recorded neither field.
+So is a round that names a vector which the limit had deleted before the round was indexed; that needs a limit below one round's vectors.
 
 Vectors are still neither repaired nor backed up. P2 covers versions, and a version's coefficient file is both. A new leader without the vectors starts the retrain again.
 
