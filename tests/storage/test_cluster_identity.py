@@ -145,6 +145,8 @@ def test_no_replica_copies_a_disk_of_another_restore_by_release_0_5(
 
     wait_until(lambda: [send_health_request(url) for url in cluster.urls] == [503] + [200] * (replica_count - 1))
     assert cluster.client.get_model().snapshot == "hour-0"
+    with pytest.raises(HistoryUnavailableError, match="a restore separates the source"):
+        create_backup(directory / names[0], tmp_path / "refused")
     assert publish_snapshot(cluster, "hour-1").snapshot == "hour-1"
     assert "empty its data directory" in cluster.client.get_status().replicas[0].reason
 

@@ -9,6 +9,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.audit.auditor import audit_directory
 from detnewton.storage.audit.chain import check_entry
+from detnewton.storage.backup import staleness
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from detnewton.storage.errors import CorruptFileError
 from detnewton.storage.log import offline
@@ -95,6 +96,9 @@ async def test_start_with_a_corrupt_state_hides_no_version_behind_a_damaged_entr
 
     with pytest.raises(DetnewtonError):
         create_backup(replica.data_directory, tmp_path / "refused")
+    [source] = offline.open_indexes(replica.data_directory, rebuilds_state=True)
+    staleness._reload_states([source])  # As while a backup waits for a commit.
+    assert source.state.version == 5
     assert create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True).version == 5
     restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 0)
     (restored,) = await start_replicas(1, name="restored")

@@ -3,6 +3,7 @@
 import pytest
 
 from detnewton.formats.reports import RetrainState
+from detnewton.storage.backup.operations import create_backup, restore_backup
 from tests.storage.replicas import FENCE, flip_byte, read_documents
 
 DOCUMENTS = {"workers": b"names", "queue": b"retrain"}
@@ -31,3 +32,15 @@ async def test_second_copy_has_only_the_current_documents(start_replicas):
         await replica.log.save_documents(DOCUMENTS | {"queue": str(index).encode()}, FENCE)
     await read_documents(replica)
     assert len(list((replica.index.path / "spare").iterdir())) == len(DOCUMENTS) + 1
+
+
+async def test_backup_takes_a_corrupt_document_from_the_second_copy(start_replicas, tmp_path):
+    [replica] = await start_replicas(1)
+    await replica.append_commit(state=RetrainState.PUBLISHED)
+    await replica.log.save_documents(DOCUMENTS, FENCE)
+    await replica.stop()
+    flip_byte(replica.index.blobs.get_path(replica.index.read_root(replica.index.read_state().head).documents["queue"]))
+    assert create_backup(replica.data_directory, tmp_path / "backup").omissions == []
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replica-0", 0)
+    [restored] = await start_replicas(1, name="restored")
+    assert await read_documents(restored) == DOCUMENTS

@@ -187,7 +187,7 @@ class SimulatedWorker:
             files, is_shared = cluster.list_files(self.spec, age)
             is_marked = cluster.faults.finds_marker(self.spec.name)
             marker_key, marker_time_ns = cluster.faults.identify_marker(self.spec.name)
-            digest = f"{hash(encode_value((files, is_marked)))}{marker_key}"
+            digest = str(hash(encode_value((files, is_marked))))
             file_inventories.append(
                 FileInventory()
                 if is_shared and digests

@@ -31,4 +31,4 @@ that record, and a restored image has no record.
 **Limit.** If both replicas moved to other machines, the former machines keep their records until they reboot. Only the first fix protects against starting both again.
 
 **Cost.** If one replica of three is dead and both other machines reboot, or their pods are replaced, before either has had a quorum again, they wait for the third or for a forced
-recovery. Release 0.5.0 resumed. A growth needs every replica upgraded, since 0.5.0 cannot show its configuration.
+recovery. Release 0.5.0 resumed. It writes no record, so the same holds if both are stopped for the upgrade together, as an independent test found. A growth needs every replica upgraded, since 0.5.0 cannot show its configuration.

@@ -61,8 +61,8 @@ def _describe_early_writes(name: str, pattern: str, summaries: Mapping[str, File
     """No retrain need have listed an earlier cycle's files, as on a schedule's first day or after an outage."""
     if sites := _list_early_sites(pattern, summaries, now):
         return (
-            f"{name!r} has files of an earlier cycle{_format_sites(sites)}, whose modification times are over 12 hours "
-            "before its period (if the names are in local time, declare the zone in snapshot_pattern)"
+            f"{name!r} has files or a marker of an earlier cycle{_format_sites(sites)}, modified over 12 hours before "
+            "its period (logical_time selects another period, and snapshot_pattern can declare a time zone)"
         )
     return None
 
@@ -71,7 +71,8 @@ def _list_early_sites(pattern: str, summaries: Mapping[str, FileSummary], now: f
     return {
         site
         for site, item in summaries.items()
-        if is_written_before(item.oldest_time_ns, compute_earliest_write_time(pattern, item.logical_time, now))
+        for time_ns in (item.oldest_time_ns, item.marker_time_ns)
+        if is_written_before(time_ns, compute_earliest_write_time(pattern, item.logical_time, now))
     }
 
 

@@ -11,12 +11,14 @@ _SHARD_DIGEST_LENGTH = 6
 
 
 def compute_content_digest(snapshots: Sequence[WorkerFingerprints]) -> str:
-    """Return a digest of all files and a short one of each known shard, or "" if there is no file."""
-    names = sorted({name for snapshot in snapshots for name in snapshot})
-    contents = [[snapshot[name] for snapshot in snapshots if name in snapshot] for name in names]
-    if not any(map(any, contents)):
+    """Return a digest of all files and a short one of each known shard, or "" if there is no file.
+
+    `snapshots` are newest first. The short ones cover only the newest, because older ones can leave the window.
+    """
+    contents = [sorted(snapshot.items()) for snapshot in snapshots]
+    if not any(files for content in contents for _, files in content):
         return ""
-    shard_digests = (compute_digest(encode_value(x))[:_SHARD_DIGEST_LENGTH] if all(x) else "" for x in contents)
+    shard_digests = (compute_digest(encode_value(x))[:_SHARD_DIGEST_LENGTH] if x else "" for _, x in contents[0])
     return ",".join([compute_digest(encode_value(contents))[:32], *shard_digests])
 
 

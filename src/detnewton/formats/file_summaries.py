@@ -25,8 +25,12 @@ def compute_earliest_write_time(pattern: str, logical_time: int, now: float) -> 
     return min(logical_time, now) - _MAX_LEAD_SECONDS if has_period(pattern) and is_wrapping(pattern) else 0.0
 
 
+def is_placeholder_time(time_ns: int) -> bool:
+    return time_ns / 1e9 < _MIN_UNIX_TIME
+
+
 def is_written_before(time_ns: int, unix_time: float) -> bool:
-    return _MIN_UNIX_TIME <= time_ns / 1e9 < unix_time
+    return not is_placeholder_time(time_ns) and time_ns / 1e9 < unix_time
 
 
 def has_period(pattern: str) -> bool:
@@ -46,10 +50,11 @@ class FileSummary(msgspec.Struct, frozen=True, array_like=True):
     """A hash of the identity of the marker that declares them complete."""
     is_accepted: bool = True
     """False if only a retrain that waits for another site, or a request that did not publish, has listed them."""
+    marker_time_ns: int = 0
 
     def attach_marker(self, time_ns: int, byte_count: int, version: str) -> "FileSummary":
         marker_key = xxhash.xxh32_intdigest(encode_value((time_ns, byte_count, version)))
-        return msgspec.structs.replace(self, marker_key=marker_key)
+        return msgspec.structs.replace(self, marker_key=marker_key, marker_time_ns=time_ns)
 
     def has_same_marker(self, other: "FileSummary") -> bool:
         return self.marker_key is not None and self.marker_key == other.marker_key

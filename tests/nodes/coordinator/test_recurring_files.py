@@ -228,3 +228,12 @@ def test_unchanged_optional_marker_does_not_block_latest(start_cluster, tmp_path
     ):
         check_expectation("logical_time" not in status.reason, status.reason)
     assert status.state == "published", status.reason
+
+
+async def test_marker_of_a_cycle_without_a_retrain_completes_no_new_file(pipeline):
+    pipeline.leader.now = compute_unix_time(54)
+    pipeline.write_files(29, time=compute_unix_time(30))
+    pipeline.write_files(53, time=compute_unix_time(54), markers=())
+    assert await pipeline.request_hour(53) == []
+    pipeline.write_files(53, indices=[1], time=compute_unix_time(54))
+    assert await pipeline.leader.publish_windows()

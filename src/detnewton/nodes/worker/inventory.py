@@ -21,6 +21,7 @@ from detnewton.datasets.markers import identify_markers
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.file_summaries import is_placeholder_time
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.loading.feature_names import add_older_id_columns, find_feature_names, select_schema_files
@@ -174,7 +175,7 @@ class Storage:
         if not self.is_private:  # The leader's listing has no inodes, because they may differ between mounts.
             files = {entry: replace(file, inode=0) for entry, file in files.items()}
         expected = {key: digest for key, digest in change_digests.items() if key in (site, EVERY_SITE)}
-        digest = f"{compute_change_digest(files)[:16]}{is_marked:d}{marker_key}"
+        digest = f"{compute_change_digest(files)[:16]}{is_marked:d}"
         file_inventory = FileInventory(list(files), is_marked, digest, not self.is_private, marker_key, marker_time_ns)
         is_pooled_root = shard is None and not self.is_private and expected
         is_shared = is_pooled_root and compute_site_digests(files, compute_change_digest) == expected
@@ -183,9 +184,11 @@ class Storage:
         )
 
     def _identify_marker(self, name: str) -> tuple[str, int]:
-        """Return the marker's fields of `FileInventory`. They are empty if a completion rule stands in for it."""
+        """Return the marker's fields of `FileInventory`. They are empty without such a file, or without its time."""
         identities = sorted(identify_markers(self.location, name, self.marker, self.identity.site).values())
-        return (compute_digest(encode_value(identities))[:12], identities[0][0]) if identities else ("", 0)
+        if not identities or is_placeholder_time(time_ns := identities[0][0]):
+            return "", 0
+        return compute_digest(encode_value(identities))[:12], time_ns
 
 
 def _iterate_schema_paths(files: dict[str, DataFile], names: list[str], settings: DataSettings) -> Iterator[str]:

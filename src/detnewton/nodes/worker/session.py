@@ -273,8 +273,11 @@ class Session:
             {name: item for name, item in pairs if isinstance(item, FileInventory)},
             self._memory.file_inventory_digests,
         )
-        self._memory.file_inventory_digests = {name: item.digest for name, item in file_inventories.items()}
-        items = [item.digest if known.get(name) == item.digest else item for name, item in file_inventories.items()]
+        identities = {name: item.digest + item.marker_key for name, item in file_inventories.items()}
+        self._memory.file_inventory_digests = identities
+        items = [
+            item.digest if known.get(name) == identities[name] else item for name, item in file_inventories.items()
+        ]
         keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
         message = replace(inventory, file_inventories=items, cached_keys=keys, sequence_number=next(_SEQUENCE_NUMBERS))
         self._send_message(message, False)

@@ -22,6 +22,7 @@ from detnewton.storage.log.offline import (
     read_document_blobs,
     read_entry,
     read_legacy_schedules,
+    reload_state,
 )
 
 _BATCH_LENGTH = 200
@@ -180,15 +181,14 @@ class HistoryCopy:
         """Return whether the head of the first source has changed."""
         head = self._sources[0].state.head
         for source in self._sources:
-            with suppress(CorruptFileError):
-                source.state = source.read_state()
+            reload_state(source)
         return self._sources[0].state.head != head
 
     def _copy_documents(self) -> Root:
         path, state = self._sources[0].path, self._sources[0].state
         if state.head.version != state.version:
             raise CorruptFileError(f"{path} lacks the control state of version {state.version}")
-        blobs = read_document_blobs(self._sources, state.head)
+        blobs = read_document_blobs(self._sources, state.head, uses_spares=True)
         self._target.blobs.write_blobs({digest: [data] for digest, data in blobs.items()})
         return self._target.read_root(state.head)
 

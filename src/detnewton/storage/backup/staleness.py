@@ -7,7 +7,6 @@ import asyncio
 import ssl
 import time
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 
 import aiohttp
 import msgspec
@@ -114,8 +113,7 @@ def _wait_for_indexing(disks: Sequence[VersionIndex]) -> Head | None:
 def _reload_states(sources: Sequence[VersionIndex]) -> None:
     time.sleep(_POLL_INTERVAL_SECONDS)
     for source in sources:
-        with suppress(CorruptFileError):
-            source.state = source.read_state()
+        offline.reload_state(source)
 
 
 def _read_replica_lists(disks: Sequence[VersionIndex]) -> dict[VersionIndex, ReplicaList]:
@@ -190,6 +188,9 @@ def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
         raise HistoryUnavailableError(
             f"a restore separates the source from {health.replica}, which has cluster_id {health.cluster_id}"
         )
+    # The states were read before the answer. Restores up to release 0.5.0 could give two histories one id.
+    if health.is_ready and any(source.state.head.sequence_number > health.sequence_number > 0 for source in sources):
+        raise HistoryUnavailableError(f"a restore separates the source from {health.replica}, which has fewer commits")
     deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
     while missing := _describe_missing_changes(sources, health):
         if time.monotonic() >= deadline:

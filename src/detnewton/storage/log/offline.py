@@ -14,6 +14,7 @@ from detnewton.storage.log.documents import decode_root, find_heads
 from detnewton.storage.log.entry import FIRST_FORMAT_WITH_ROOT, EncodedEntry
 from detnewton.storage.log.head import Head, build_legacy_head
 from detnewton.storage.log.index import HISTORY_DIRECTORY_NAME, IndexState, VersionIndex
+from detnewton.storage.replication.spare_documents import SpareDocuments
 
 ARRIVAL_TIMEOUT_SECONDS = 10.0
 """How long a running replica may take to receive the blobs of a version that it has indexed."""
@@ -42,8 +43,8 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
 
 def _rebuild_state(index: VersionIndex) -> IndexState:
     """Extend the state to the last file. One that was ever derived from the entries ends before a damaged entry."""
+    version = _find_last_version(index)  # First, because a running replica adds entries.
     state = index.recover_state()
-    version = _find_last_version(index)
     with suppress(CorruptFileError):
         index.read_state()
         if state.version >= version:
@@ -56,6 +57,13 @@ def _rebuild_state(index: VersionIndex) -> IndexState:
     heads += [head for head in find_heads(index.blobs) if head.version == version and digest in (None, head.digest)]
     # The newest root may be unconfirmed, but an older one may lack a confirmed write.
     return replace(state, version=version, digest=digest, head=heads[-1])
+
+
+def reload_state(index: VersionIndex) -> None:
+    """Follow a running replica. A stored state that ends before a damaged entry does not replace a rebuilt one."""
+    with suppress(CorruptFileError):
+        if (state := index.read_state()).version >= index.state.version:
+            index.state = state
 
 
 def check_last_entry_reachable(indexes: Sequence[VersionIndex]) -> None:
@@ -148,11 +156,12 @@ def read_legacy_schedules(index: VersionIndex) -> bytes | None:
     return read_checksummed_file(index.schedules_path) if is_expected else None
 
 
-def read_document_blobs(indexes: Sequence[VersionIndex], head: Head) -> dict[str, bytes]:
+def read_document_blobs(indexes: Sequence[VersionIndex], head: Head, *, uses_spares: bool = False) -> dict[str, bytes]:
     """Return the root and the documents of `head` by digest. A running replica deletes superseded ones."""
 
     def read_required_blob(digest: str) -> bytes:
-        if (data := find_blob(indexes, digest)) is None:
+        spares = (SpareDocuments(index.spare_path).read_blob(digest) for index in indexes if uses_spares)
+        if (data := find_blob(indexes, digest) or next(filter(None, spares), None)) is None:
             raise CorruptFileError(f"the control state: {indexes[0].blobs.get_path(digest)} is missing or altered")
         return data
 

@@ -61,7 +61,9 @@ class SnapshotComparison:
             return
         self.revisit_worker(worker)
         self._listing_digests[worker] = file_inventory.digest if file_inventory.is_marked and not is_repeated else ""
-        if self.file_inventories.get(worker) == file_inventory:
+        known, marker = self.file_inventories.get(worker), (file_inventory.marker_key, file_inventory.marker_time_ns)
+        if known and replace(known, marker_key=marker[0], marker_time_ns=marker[1]) == file_inventory:
+            self.file_inventories[worker] = file_inventory
             return
         for name in self._list_held_shards(worker):
             del self._copies[name][worker]

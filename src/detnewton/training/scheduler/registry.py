@@ -66,9 +66,8 @@ class ShardRegistry:
         """Name one of `files`, or their marker, if it belongs to another logical time of the snapshot's name."""
         snapshot = self._catalog.snapshot
         keys = self.context.other_cycle_keys.get(snapshot, {}).get(shard, frozenset())
-        is_same_listing = listing_digest.removesuffix(marker_key) in keys  # Release 0.5.0 stored only that.
         for file in files if keys else ():
-            if is_same_listing or compute_file_key(file) in keys:
+            if listing_digest in keys or compute_file_key(file) in keys:
                 return f"the file {file.path}"
         is_early = is_written_before(marker_time_ns, self.context.earliest_write_times.get(snapshot, 0))
         return "the marker" if is_early or marker_key in keys else None

@@ -1,0 +1,18 @@
+"""Only a shard of the newest snapshot that both attempts know can show a correction."""
+
+import pytest
+
+from detnewton.formats.content_digests import compute_content_digest, has_changed_shard
+
+NEWEST, OLDER = {"a": [("a/0", "1")], "b": [("b/0", "2")]}, {"a": [("a/0", "3")], "b": [("b/0", "4")]}
+
+
+@pytest.mark.parametrize(
+    ("snapshots", "is_correction"),
+    [([NEWEST], False), ([NEWEST | {"b": []}, OLDER], False), ([{"a": [("a/0", "5")], "b": []}], True)],
+    ids=["shorter_window", "absent_shard", "corrected_shard"],
+)
+def test_other_content_is_a_correction_only_if_a_file_has_changed(snapshots, is_correction):
+    first, second = compute_content_digest([NEWEST, OLDER]), compute_content_digest(snapshots)
+    assert first != second
+    assert has_changed_shard(first, second) == is_correction
