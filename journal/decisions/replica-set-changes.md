@@ -36,7 +36,7 @@ checks. A replica that is to be removed cannot start with that configuration, so
 ## Workers, relays and clients
 
 After the first change, each hub sends the replicas' URLs on every connection, and relays pass them on. Nodes dial those and their
-configured ones. Clients learn no URLs: any replica serves reads and forwards writes, so they need one that remains. A leader that is to be
+configured ones. Clients [learn them from a response header](../bugs/consensus/client-never-learns-added-replicas.md). A leader that is to be
 removed resigns first.
 
 ## Measured

@@ -8,4 +8,4 @@ A model that wrote none of the code found it, asking `replica apply` to add such
 
 **Test.** `test_outside_replica_does_not_replace_the_membership_of_the_store` in `tests/storage/consensus/test_peers.py`.
 
-**Cost.** None. By reading, a replica that has just restarted, with a configuration that names the survivor, can still adopt its set.
+**Cost.** None. A replica that has just started is [a separate case](restored-replicas-adopt-former-membership.md).

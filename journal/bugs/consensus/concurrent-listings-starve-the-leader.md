@@ -1,0 +1,21 @@
+# Hundreds of simultaneous listings starved the leader
+
+[A run on 864 machines](../../measurements/full-size-0.5.md) got the leader evicted. Identical pages have shared their reads since, but different ones did not.
+
+**Cause.** Each listing kept one task in the thread pool that commits and peers' requests also use, and held its page in memory meanwhile.
+
+**Fix.** A replica reads two different pages at a time. A listing that has waited 2 s gets 503, which the client retries on another replica.
+
+**Measured.** 864 listings of different pages of 50 to 71 versions with 400 features went to the leader of three replicas, on two cores, once in each state. No run had an eviction.
+
+| | Slowest `/readyz` | Failed probes | Slowest write | Peak memory | Listings |
+|---|---|---|---|---|---|
+| No limit | 6.6 s | 7 | 8.2 s | 1,568 MB | All answered within 74 s |
+| The limit, without a timeout | 0.15 s | 0 | 0.3 s | 255 MB | All answered within 101 s |
+TIMEOUT_ROW
+
+The second was rejected, because clients give up after 3 s and repeat their requests, so the queue would fill with abandoned ones.
+
+**Test.** `test_listings_of_different_pages_are_limited_and_then_refused` in `tests/storage/test_log.py`.
+
+**Cost.** Under such a burst, most listings get 503 and must be repeated.
