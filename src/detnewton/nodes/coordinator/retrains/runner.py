@@ -51,6 +51,8 @@ from detnewton.validation.ledger import (
 logger = logging.getLogger(__name__)
 
 ACTIVITY_INTERVAL_SECONDS = 0.25
+MAX_PLANS_PER_SECOND = 32
+"""How often all runners together ask whether to yield. Each plan takes time in proportion to the whole queue."""
 RENEWAL_YIELD_SECONDS = 1.0
 """The model's next retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -76,7 +78,7 @@ class RetrainRunner:
         """The published version and its monotonic time, once only the renewal remains."""
         self._error: Exception | None = None
         self._delay_time = self._first_round_time = math.inf
-        self._activity_time = -math.inf
+        self._activity_time = self._planning_time = -math.inf
         self._is_confirming = False
         self._snapshots: list[SnapshotId] = []
         self._content: RecordContent | None = None
@@ -169,7 +171,7 @@ class RetrainRunner:
         delay = self._find_delay()
         self._delay_time = math.inf if delay is None else min(self._delay_time, now)
         self._admission.set_delayed(self._admission_request, delay is not None)
-        if delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT:
+        if now < self._planning_time or (delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT):
             self._activity_time = now
             return None
         activity = Activity(delay, max(0.0, now - self._delay_time), max(0.0, now - self._first_round_time))
@@ -177,6 +179,7 @@ class RetrainRunner:
         if plan_commands(self._term.state, observations, self._term.config, time.time()):
             return observations
         self._activity_time = now
+        self._planning_time = now + len(self._term.state.list_running()) / MAX_PLANS_PER_SECOND
         return None
 
     async def _save_input_error(self, error: InputError) -> None:
