@@ -12,7 +12,7 @@
 |---|---|---|---|---|---|
 | No limit | 6.6 s | 7 | 8.2 s | 1,568 MB | All answered within 74 s |
 | The limit, without a timeout | 0.15 s | 0 | 0.3 s | 255 MB | All answered within 101 s |
-TIMEOUT_ROW
+| The limit, and 503 after 2 s | 0.34 s | 0 | 0.3 s | 220 MB | 18 succeeded, and all had ended within 2.8 s |
 
 The second was rejected, because clients give up after 3 s and repeat their requests, so the queue would fill with abandoned ones.
 

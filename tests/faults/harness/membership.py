@@ -134,11 +134,9 @@ async def readmit_and_remove_leader(trial):
         await asyncio.sleep(0)
 
 
-async def replace_every_replica(trial):
-    """The added replicas are empty, and their configuration names only each other."""
+async def start_three_spares(trial):
+    """Issue their certificates as the manual says. Return the path of their configuration, which names only them."""
     cluster = trial.cluster
-    trial.start_retrains()
-    await trial.wait_for_retrains()
     write_config(cluster.build_config(cluster.spares), path := cluster.directory / "spares.toml")
     for name in cluster.spares:
         await asyncio.to_thread(run_successfully, "replica", "replace", "--config", path, "--name", name)
@@ -150,6 +148,15 @@ async def replace_every_replica(trial):
         return all(b"history may be on replica-0, replica-1, replica-2" in (body or b"") for _, body in answers)
 
     await wait_until(is_waiting_for_history, "the added replicas wait for the history", 0.05)
+    return path
+
+
+async def replace_every_replica(trial):
+    """The added replicas are empty, and their configuration names only each other."""
+    cluster = trial.cluster
+    trial.start_retrains()
+    await trial.wait_for_retrains()
+    path = await start_three_spares(trial)
     trial.start_readers(cluster.spares)
     options = [f"--url={cluster.get_url(name)}" for name in cluster.spares + cluster.replicas]
     options += ["--config", path, "--token-file", cluster.directory / "credentials" / "operator.token"]
@@ -186,8 +193,7 @@ async def grow_and_replace_replica(trial):
     cluster = trial.cluster
     trial.start_retrains()
     await trial.wait_for_retrains()
-    for name in cluster.spares:
-        await cluster.nodes[name].start()
+    await start_three_spares(trial)
     await apply_replicas(trial, cluster.replicas[:2] + cluster.spares)
 
 
