@@ -70,6 +70,15 @@ def hide_attempts(record, retrain_id):
     alter_answers(record, [item for item in select_answers(record, "/v1/retrains") if item.method == "GET"], alter_page)
 
 
+def restart_expired_retrain(record, last_status, version):
+    """`version` repeats round 1 of a retrain that has one attempt, and that expires after `last_status`."""
+    end = max(exchange.end for exchange in record.exchanges)
+    text = json.dumps(last_status.answer | {"settings": None})
+    record.exchanges = [*record.exchanges, replace(last_status, start=end, end=end + 1, text=text)]
+    alter_rounds(record, version, lambda _: {"round_number": 1})
+    alter_models(record, version, lambda _: {"round_count": 1})
+
+
 def get_final_version(record, snapshot):
     """Return the version of the snapshot's first finished attempt, not that of a follow-up."""
     statuses = select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)
@@ -136,6 +145,7 @@ def generate_altered_records(original):
         ("published_once", lambda r: repeat_partial_model(r, partial, follow_ups[0].answer["version"])),
         ("published_once", lambda r: hide_attempts(r, follow_up_id)),
         ("rounds_in_sequence", lambda r: hide_attempts(r, follow_up_id)),
+        ("rounds_in_sequence", lambda r: restart_expired_retrain(r, last_status, first)),
         ("outcomes_final", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(replace(window, is_enabled=False))),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(window_without_retrain)),

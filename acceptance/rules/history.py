@@ -39,12 +39,18 @@ class History:
         # An expired retrain has no settings, and reports attempt 1.
         published = (status for _, status in self.statuses if status["state"] == "published" and status["settings"])
         self.published_attempts = {status["version"]: status["attempt"] for status in published}
-        self.attempt_counts = {
-            retrain_id: max(status["attempt"] for _, status in pairs) if pairs[-1][1]["settings"] else math.inf
-            for retrain_id, pairs in self.statuses_by_id.items()
-        }
-        """The highest attempt number of each retrain, which is unknown once it has expired."""
+        self.attempt_counts = {retrain_id: self._count_attempts(retrain_id) for retrain_id in self.statuses_by_id}
         self.trained_models = [exchange.answer for exchange in record.exchanges if exchange.path == "model"]
+
+    def _count_attempts(self, retrain_id: str) -> float:
+        """Return the highest attempt number, or infinity if the retrain expired before its last outcome was read."""
+        statuses = [status for _, status in self.statuses_by_id[retrain_id]]
+        versions = (version for version, summary in self.rounds.items() if summary["retrain_id"] == retrain_id)
+        last_version = max(versions, default=0)
+        is_outcome_read = any(status["settings"] and (status["version"] or 0) >= last_version for status in statuses)
+        return (
+            max(status["attempt"] for status in statuses) if statuses[-1]["settings"] or is_outcome_read else math.inf
+        )
 
     def select(self, method: str, path_pattern: str, statuses: tuple[int | None, ...] = (200,)) -> list[Exchange]:
         pattern = re.compile(path_pattern)

@@ -170,9 +170,16 @@ def test_waiting_retrain_of_a_leader_whose_clock_was_ahead_never_publishes():
     assert world.get_attempt(future_id).interruption == "superseded"
 
 
-def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead():
+NO_PEER_CLOCK = pytest.mark.xfail(
+    strict=True, raises=ApiError, reason="without a peer, a clock that was ahead equals one that is now behind"
+)
+for_each_clock = pytest.mark.parametrize("is_clock_confirmed", [True, pytest.param(False, marks=NO_PEER_CLOCK)])
+
+
+@for_each_clock
+def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead(is_clock_confirmed):
     world = publish_scheduled_hour(365 * 24 + 3)
-    world.is_clock_confirmed = True
+    world.is_clock_confirmed = is_clock_confirmed
     assert [world.publish_due_time(hour) for hour in (4, 5)] == ["hour-04", "hour-05"]
 
 
@@ -186,7 +193,7 @@ def test_schedule_publishes_only_new_files_after_a_clock_that_was_ahead(pattern,
     world.fire_due_time(24 + offset_hours)
     if state != "running":
         assert world.finish() and (state == "published" or world.republish(-1))
-    world.is_clock_confirmed = pattern != "latest"
+    world.is_clock_confirmed = pattern != "latest" and state != "running"
     retrain_id = world.fire_due_time(25, writes_files=False)
     assert not world.finish() and "still has the files" in world.get_attempt(retrain_id).reason
     world.write_files(world.state.retrains[retrain_id].request.snapshot.name)
@@ -205,20 +212,22 @@ def test_leader_whose_clock_is_behind_publishes_no_earlier_hour(published_hours,
         world.fire_due_time(hour)
 
 
-@pytest.mark.parametrize("hour", [32, 8, -16])
-def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped(hour):
+@pytest.mark.parametrize(("hour", "has_due_times"), [(32, True), (32, False), (8, False), (-16, False)])
+def test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped(hour, has_due_times):
     world = ScheduleWorld()
     for published_hour in [*range(32), 33, 34]:
         world.publish_due_time(published_hour)
-    world.state = replace(world.state, models={"default": forget_due_times(world.state.get_model("default"))})
+    if not has_due_times:
+        world.state = replace(world.state, models={"default": forget_due_times(world.state.get_model("default"))})
     with pytest.raises(ApiError, match="'hour-08' is older than 'hour-10'"):
         world.fire_due_time(hour)
 
 
-def test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead():
+@for_each_clock
+def test_schedule_continues_after_a_clock_that_was_a_few_hours_ahead(is_clock_confirmed):
     world = ScheduleWorld()
     assert [world.publish_due_time(hour) for hour in (1, 8)] == ["hour-01", "hour-08"]
-    world.is_clock_confirmed = True
+    world.is_clock_confirmed = is_clock_confirmed
     assert [world.publish_due_time(hour) for hour in range(3, 10)] == [f"hour-0{hour}" for hour in range(3, 10)]
 
 

@@ -9,6 +9,7 @@ import pytest
 from testing.commands import run_command
 from testing.deployment import run_deployment
 from tests.faults.harness import defects, delayed_models
+from tests.faults.harness.checker import DRIFT_REJECTION
 from tests.faults.harness.schedule import add_speculative_tasks, draw_episodes
 from tests.faults.harness.trial import run_passing_trial, run_trial
 
@@ -21,8 +22,11 @@ def test_seeded_faults_violate_no_promise_of_any_model(tmp_path, has_ids):
         trial.use_models(has_ids)
         await trial.run_episodes(itertools.islice(add_speculative_tasks(draw_episodes(7, 3), 7), EPISODE_COUNT))
 
-    result = run_passing_trial(tmp_path, run_episodes, seed=7, has_pool=True)
-    assert result.findings.counts["interleaved rounds"]
+    findings = run_trial(tmp_path, run_episodes, seed=7, has_pool=True).findings
+    # The timing decides which hours meet, so this bug's expected failure is in test_rejected_id_models.py.
+    findings.violations.pop(DRIFT_REJECTION, None)
+    assert not findings.violations, f"{findings.describe_violations()}\nSee nodes.log in {tmp_path}"
+    assert findings.counts["interleaved rounds"]
 
 
 def test_model_that_lacks_its_selected_rows_delays_no_other(tmp_path):

@@ -11,7 +11,7 @@ import pytest
 from detnewton import Model
 from detnewton.errors import InputError
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
-from testing.exports import load_skops
+from testing.exports import load_onnx, load_skops
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_encoded_model
 from testing.tables import train_model
@@ -41,6 +41,15 @@ def test_untyped_model_matches_a_widened_float16_or_refuses_it():
     with suppress(InputError):
         margins = model.compute_margins({"x": np.float16([0.1, 0.7]).astype(np.float64)})
         check_expectation((margins == expected).all(), (margins, expected))
+
+
+@expect_known_issue("the graph sees only the cell's text")
+def test_onnx_graph_gives_no_score_to_a_rounded_float32_id(tmp_path):
+    model, frame = build_integer_model("16777216", "16777217"), pd.DataFrame({"x": np.float32([16777217])})
+    with pytest.raises(InputError):
+        model.predict_proba(frame)
+    scores = load_onnx(model, tmp_path, applies_float_limits=False)(frame)
+    check_expectation(np.isnan(scores).all(), scores)
 
 
 @expect_known_issue("the pipeline has a finite table of spellings")

@@ -26,8 +26,10 @@ from tests.faults.harness.training_data import compute_gap, find_window
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
 GAP_TOLERANCE = 1e-8
+DRIFT_REJECTION = "drift rejection"
+"""The violation that an open bug of the gate causes. test_rejected_id_models.py has its expected failure."""
 _MAX_DEVIATION_COUNT = 4
-"""The gate needs a gain of 1 standard error, and an hour's sample can hide 3 more."""
+"""A larger gain, in standard errors, is not attributed to that bug."""
 _CANCELLED_REASON = "cancelled by an operator"
 
 
@@ -256,7 +258,7 @@ def use_cancellation(entries, version, history, used_cancellations):
 
 def _lacks_rows_of_served_window(status, history, entries):
     """Return whether it is one hour of a filtered id model, and the model in service has over twice its rows."""
-    if status["state"] != "rejected" or status["version"] not in entries:
+    if status["state"] != "rejected" or "times the clicks" not in status["reason"] or status["version"] not in entries:
         return False
     settings = history.requested_settings[status["model"], False, status["snapshot"]]
     served = next(filter(_is_published, _list_earlier_entries(entries, status["version"])), None)
@@ -265,20 +267,16 @@ def _lacks_rows_of_served_window(status, history, entries):
 
 
 def _check_rejection(entries, version, archive, snapshots, findings):
-    """A rejected id model is worse than the one in service on a large, fresh sample of its hour.
-
-    If the ids have drifted between them, a gain within the hour's noise is only counted: see
-    journal/bugs/validation/smaller-hour-of-drifting-ids-is-rejected.md.
-    """
+    """A rejected id model is worse than the one in service on a large, fresh sample of its hour."""
     model = entries[version][0]["model"]
     served = next(filter(_is_published, _list_earlier_entries(entries, version)))["model"]
     hour, served_hour = (get_hour(item["snapshot"]) % DISTINCT_HOUR_COUNT for item in (model, served))
     rows = draw_fresh_rows(snapshots.seed, hour, model.get("where"))
     increase, standard_error = compare_id_losses(rows, model, served, archive.read_bytes)
     findings.counts["rejected models"] += 1
-    findings.counts["rejected models that were better"] += int(increase < 0)
-    max_gain = _MAX_DEVIATION_COUNT * standard_error if hour != served_hour else 0
-    findings.require(increase > -max_gain, "outcome", f"version {version} was rejected with a gain of {-increase:.2%}")
+    is_known_bug = hour != served_hour and increase > -_MAX_DEVIATION_COUNT * standard_error
+    message = f"version {version} was rejected with a gain of {-increase:.2%}"
+    findings.require(increase > 0, DRIFT_REJECTION if is_known_bug else "outcome", message)
 
 
 def count_unexplained_repetitions(models, attempts, probed_attempts, request_count):

@@ -39,6 +39,8 @@ class DirectoryWriter(Writer):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
+        self.has_real_times = True
+        """Otherwise the modification times are in 1970, so they do not identify an earlier cycle's files."""
         self.sites = ["east", "west"] if self.case.root.startswith("site") else [""]
         self._times = itertools.count(MIDNIGHT)
         self._commits_each_task = self.generator.random() < 0.5
@@ -52,7 +54,7 @@ class DirectoryWriter(Writer):
 
     def write_hour(self, hour, name, is_missed):
         """In a missed hour, one job does not run, or does not add the final labels."""
-        self._times = itertools.count(compute_unix_time(hour))
+        self._times = itertools.count(compute_unix_time(hour) if self.has_real_times else 3600 * (hour + 1))
         groups = [[site] for site in self.sites] if self.case.root == "site_roots" else [self.sites]
         jobs = [self._run_job(hour, name, sites) for sites in groups]
         if is_missed:

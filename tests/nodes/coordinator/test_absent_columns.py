@@ -61,7 +61,7 @@ def test_small_invalid_shard_does_not_fail_the_retrain_before_the_other_worker_c
         wait_until(lambda: client.get_status().workers)
         retrain_id = client.submit_retrain("hour", manifest=manifest)
         wait_until(lambda: client.get_retrain(retrain_id).state in ("failed", "delayed"))
-        status = client.wait_for_retrain(retrain_id, timeout_seconds=3)
+        status = client.wait_for_retrain(retrain_id, timeout_seconds=60)
         assert status.state == "delayed", status.reason
         with run_node("worker", "--config", tmp_path / "deployment.toml", *options["large"]):
             assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from tests.storage.consensus.members import list_voters
 from tests.storage.consensus.replica_set import ReplicaSet
 
 TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)
+REFUSAL_SECONDS = 60
+"""For which a correct pair keeps waiting, so that no timeout ends its refusal."""
 
 
 def save_images(replicas, names):
@@ -95,6 +98,10 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         simulate_reboot(replicas, rebooted_names, cluster_id)
         replicas.start_replicas("ab")
         wait_for_refusal(replicas, "ab")
+        deadline = time.monotonic() + REFUSAL_SECONDS
+        while time.monotonic() < deadline:
+            assert all(map(replicas.get_problem, "ab"))
+            time.sleep(0.2)
 
         replicas.replicas = all_replicas
         replicas.start_replicas("cde")
