@@ -6,13 +6,13 @@ omit their rows.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
 
 from detnewton.formats.reports import RetrainState, WorkerState
-from detnewton.nodes.coordinator.inputs.mount_views import MountView
 from detnewton.nodes.coordinator.leadership.leader import Leader
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.storage.consensus.election import Election
@@ -35,7 +35,7 @@ class Reachability(msgspec.Struct, frozen=True):
     """`Leader.list_reachable_workers`"""
     roots: list[bool | None] = []
     """`RootProbe.probe_roots`, if the roots were probed."""
-    mount_views: dict[str, MountView] = {}
+    mount_views: dict[str, str] = {}
     """`MountProbe.probe_views`"""
 
 
@@ -76,22 +76,37 @@ class _SilentWorkers:
 
 
 class _StaleMount:
-    """Finds a peer whose mount has long shown a later state of awaited files, while this replica's has not changed."""
+    """Finds that a majority of the replicas has long shown other awaited files, while this one's have not changed.
 
-    def __init__(self) -> None:
-        self._lags: dict[str, tuple[MountView, int]] = {}
-        """By key: this replica's view, and the count of consecutive probes at which a peer's was greater."""
+    Either of two different mounts can be the stale one, so fewer than a majority prove nothing.
+    """
+
+    def __init__(self, replica_count: int) -> None:
+        self._replica_count = replica_count
+        self._lags: dict[str, tuple[str, int]] = {}
+        """By key: this replica's view, and the count of consecutive probes at which a majority had other files."""
 
     def record_probe(self, own_name: str, replicas: Mapping[str, Reachability]) -> _Successor | None:
-        previous_lags, self._lags, successor = self._lags, {}, None
-        for key, view in replicas[own_name].mount_views.items():
-            name = max(replicas, key=lambda name: replicas[name].mount_views.get(key, view))
-            if replicas[name].mount_views.get(key, view).is_later_than(view):
-                previous_view, probe_count = previous_lags.get(key, (view, 0))
-                self._lags[key] = view, probe_count + 1 if view == previous_view else 1
-                if self._lags[key][1] >= STALE_PROBE_COUNT:
-                    successor = _Successor(name, f"this replica's data root is stale: {name} has later files of {key}")
-        return successor
+        previous_lags, self._lags, majority_views = self._lags, {}, {}
+        own = replicas[own_name]
+        for key, own_view in own.mount_views.items():
+            counts = Counter(view for replica in replicas.values() if (view := replica.mount_views.get(key)))
+            for view, count in counts.items():
+                if 2 * count > self._replica_count:
+                    majority_views[key] = view
+            # While files arrive, the peers measure at different moments, and agree only at some probes.
+            if 2 * (counts.total() - counts[own_view]) > self._replica_count:
+                previous_view, probe_count = previous_lags.get(key, (own_view, 0))
+                self._lags[key] = own_view, probe_count + 1 if own_view == previous_view else 1
+        stale_keys = (key for key, (_, count) in self._lags.items() if count >= STALE_PROBE_COUNT)
+        if (stale_key := next(filter(majority_views.__contains__, stale_keys), None)) is None:
+            return None
+        for name, replica in replicas.items():
+            # A successor that differs from the majority for another key would hand over again.
+            is_current = majority_views.items() <= replica.mount_views.items()
+            if is_current and replica.roots.count(True) >= own.roots.count(True):
+                return _Successor(name, f"this replica's data root is stale: a majority has other files of {stale_key}")
+        return None
 
 
 async def resign_when_isolated(
@@ -99,7 +114,7 @@ async def resign_when_isolated(
 ) -> None:
     """Runs until it is cancelled. `name` is this replica's. While a handover does not help, the terms grow longer."""
     probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
-    silent_workers, stale_mount = _SilentWorkers(), _StaleMount()
+    silent_workers, stale_mount = _SilentWorkers(), _StaleMount(leader.peer_count + 1)
     while True:
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         successor = None
@@ -112,7 +127,7 @@ async def resign_when_isolated(
                 name, leader, term, replicas, silent_workers.has_lasting_silence()
             )
         else:
-            stale_mount = _StaleMount()
+            stale_mount = _StaleMount(leader.peer_count + 1)
         probe_count = probe_count + 1 if successor else 0
         stable_count = 0 if successor else stable_count + 1
         # Each of the other replicas may lead for as long before this one's next term.
