@@ -188,3 +188,13 @@ def test_any_delayed_retrain_causes_a_handover_that_keeps_the_workers_of_the_oth
     replicas = {"leader": Reachability(frozenset({1, 2})), "peer": Reachability(frozenset(peer_workers))}
     successor = handover._find_successor("leader", leader, leader.term, replicas)
     assert bool(successor and successor.is_urgent) == is_expected
+
+
+@pytest.mark.parametrize(("has_wrong_clock", "expected"), [(False, "first"), (True, "second")])
+def test_peer_with_a_wrong_clock_is_no_successor(has_wrong_clock, expected):
+    replicas = {
+        "leader": Reachability(frozenset({1})),
+        "first": Reachability(frozenset({1, 2, 3}), has_wrong_clock=has_wrong_clock),
+        "second": Reachability(frozenset({1, 2})),
+    }
+    assert find_successor_name("leader", build_leader(), replicas) == expected

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from detnewton.config.coordinator import ScheduleSettings
 from detnewton.nodes.coordinator.leadership.clocks import PeerClocks
 from detnewton.nodes.coordinator.leadership.term import TermEndedError
 from testing.snapshot_files import write_hour
@@ -70,6 +71,22 @@ async def test_leader_resigns_if_a_majority_has_another_time(leader, tmp_path, o
     with pytest.raises(TermEndedError, match=f"7200 s {message} those of a majority"):
         await run_due_time(leader, tmp_path, 2, [offset_seconds] * 2)
     assert leader.get_served_snapshot() == "hour-01" and not leader.state.list_unfinished()
+
+
+@pytest.mark.parametrize(
+    ("is_enabled", "offsets", "expected"),
+    [(True, [3600, 3600], True), (True, [60, 60], False), (True, [3600, 0], False), (False, [3600, 3600], False)],
+)
+async def test_replica_reports_a_clock_with_which_it_would_resign(deployment, is_enabled, offsets, expected):
+    settings = ScheduleSettings(enabled=is_enabled, interval_seconds=3600)
+    async with run_replica(deployment.config) as replica:
+        clocks = record_offsets(PeerClocks(), offsets)
+        with (
+            patch.object(clocks, "record_epochs"),
+            patch.object(replica.leader, "peer_clocks", clocks),
+            patch.object(type(deployment.config), "get_schedule", return_value=settings),
+        ):
+            assert (await replica.measure_reachability(False)).has_wrong_clock == expected
 
 
 async def test_replica_reads_a_clock_from_the_date_header(deployment):

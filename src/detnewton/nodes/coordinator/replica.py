@@ -204,7 +204,8 @@ class Replica:
         location = create_location(self.config.snapshots, suspended_sites=state.suspended_sites)
         results = await self._root_probe.probe_roots(location.list_roots() if probes_roots else ())
         views = self._mount_probe.probe_views(state, self.config)
-        return Reachability(self.leader.list_reachable_workers(), results, views)
+        has_wrong_clock = self.leader.peer_clocks.has_wrong_clock(state, self.config)
+        return Reachability(self.leader.list_reachable_workers(), results, views, has_wrong_clock)
 
     async def _fetch_reachability(self, probes_roots: bool) -> dict[str, Reachability]:
         if not (names := list(self.consensus.peer_urls)):

@@ -3,6 +3,19 @@
 import time
 from collections.abc import Mapping
 
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.control.schedule import get_settings
+from detnewton.control.state import ClusterState
+from detnewton.formats.settings import DEFAULT_MODEL
+
+MIN_CLOCK_TOLERANCE_SECONDS = 5.0
+"""It exceeds the error of a comparison with a peer's clock."""
+
+
+def compute_clock_tolerance(settings: ScheduleSettings) -> float:
+    return max(MIN_CLOCK_TOLERANCE_SECONDS, settings.interval_seconds / 4)
+
 
 class PeerClocks:
     """The peers' times are stored relative to the monotonic clock, so a step of the local clock shows at once."""
@@ -28,3 +41,8 @@ class PeerClocks:
             if 2 * sum(abs(other - epoch) <= tolerance_seconds for other in epochs) > self._replica_count:
                 return own_epoch - epoch
         return None
+
+    def has_wrong_clock(self, state: ClusterState, config: DeploymentConfig) -> bool:
+        """Return whether the local clock is too far from a majority's for an enabled schedule."""
+        schedules = (get_settings(state, config, name) for name in {DEFAULT_MODEL, *config.models, *state.models})
+        return any(self.find_offset(compute_clock_tolerance(settings)) for settings in schedules if settings.enabled)

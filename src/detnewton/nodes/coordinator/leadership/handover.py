@@ -37,6 +37,8 @@ class Reachability(msgspec.Struct, frozen=True):
     """`RootProbe.probe_roots`, if the roots were probed."""
     mount_views: dict[str, str] = {}
     """`MountProbe.probe_views`"""
+    has_wrong_clock: bool = False
+    """`PeerClocks.has_wrong_clock`. Such a replica is no successor, because it would resign at once."""
 
 
 ReachabilityFetcher = Callable[[bool], Awaitable[Mapping[str, Reachability]]]
@@ -104,7 +106,7 @@ class _StaleMount:
         for name, replica in replicas.items():
             # A successor that differs from the majority for another key would hand over again.
             is_current = majority_views.items() <= replica.mount_views.items()
-            if is_current and replica.roots.count(True) >= own.roots.count(True):
+            if is_current and not replica.has_wrong_clock and replica.roots.count(True) >= own.roots.count(True):
                 return _Successor(name, f"this replica's data root is stale: a majority has other files of {stale_key}")
         return None
 
@@ -153,6 +155,7 @@ def _find_successor(
     own = replicas[own_name]
     # In this cyclic order, consecutive handovers skip no candidate.
     names = sorted(replicas.keys() - {own_name}, key=lambda name: (name < own_name, name))
+    names = [name for name in names if not replicas[name].has_wrong_clock]
     for name in names:
         if (root_count := replicas[name].roots.count(True)) > len(own.roots) - own.roots.count(False):
             return _Successor(name, f"this replica lists {own.roots.count(True)} data roots, and {name} {root_count}")

@@ -26,13 +26,12 @@ from detnewton.nodes.coordinator.inputs.ignored_series import find_ignored_snaps
 from detnewton.nodes.coordinator.inputs.snapshot_watch import observe_listing
 from detnewton.nodes.coordinator.inputs.snapshots import apply_label_marker, create_location
 from detnewton.nodes.coordinator.inputs.storage_timeout import StorageTimeout
+from detnewton.nodes.coordinator.leadership.clocks import compute_clock_tolerance
 from detnewton.nodes.coordinator.leadership.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
 
 logger = logging.getLogger(__name__)
 
 MAX_POLL_SECONDS = 1.0
-MIN_CLOCK_TOLERANCE_SECONDS = 5.0
-"""It exceeds the error of a comparison with a peer's clock."""
 IDLE_SEARCH_COUNT = 20
 """The searches of the root in an interval whose due time has fired."""
 
@@ -62,6 +61,8 @@ class ScheduleRunner:
         self._skip_reason = ""
         """Why the last search has left out a snapshot that has had no retrain."""
         self._search_time = -math.inf
+        self._is_blocked = False
+        """`is_blocking_snapshot` held for the newest snapshot of the last search."""
         self._series_timeout = StorageTimeout("the search for another series in the data root")
         self._ignored_snapshot: str | None = None
         self._ignored_search: tuple[float, Discovery] | None = None
@@ -127,7 +128,7 @@ class ScheduleRunner:
 
     def _check_clock(self, settings: ScheduleSettings, now: float) -> float | None:
         """Return `FireSchedule.confirmed_time`. Raise `TermEndedError` if a majority has another time than `now`."""
-        tolerance_seconds = max(MIN_CLOCK_TOLERANCE_SECONDS, settings.interval_seconds / 4)
+        tolerance_seconds = compute_clock_tolerance(settings)
         if offset_seconds := self._term.peer_clocks.find_offset(tolerance_seconds):
             raise TermEndedError(
                 f"this replica's clock is {abs(offset_seconds):.0f} s {'ahead of' if offset_seconds > 0 else 'behind'} "
@@ -161,8 +162,11 @@ class ScheduleRunner:
         if found := await self._search_timeout.run_call(search_root, settings.interval_seconds):
             self._term.searching_models.discard(self._model_name)
         self._skip_reason = ""
-        if found and schedule.is_blocking_snapshot(state, self._model_name, found):
-            found = await self._find_lower_snapshot(settings, found) or found
+        is_blocked = found is not None and schedule.is_blocking_snapshot(state, self._model_name, found)
+        if found and is_blocked and (lower := await self._find_lower_snapshot(settings, found)):
+            # One that the first such search finds was skipped by an earlier due time, so it is overdue.
+            found = lower if self._is_blocked else lower._replace(found_at=-math.inf)
+        self._is_blocked = is_blocked
         if not (found and self._discovery and found._replace(found_at=self._discovery.found_at) == self._discovery):
             self._discovery = found
 
