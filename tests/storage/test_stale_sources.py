@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import subprocess
 from contextlib import nullcontext
 
 import pytest
@@ -268,3 +269,22 @@ async def test_former_disks_of_moved_replicas_prove_nothing(start_replicas, tmp_
         index.write_replica_list(ReplicaList(urls=urls, ca_certificate=None, own_name=name))
     with nullcontext() if is_accepted else pytest.raises(HistoryUnavailableError, match="no replica answers"):
         assert (await asyncio.to_thread(create_backup, tmp_path / "disks", tmp_path / "backup")).omissions == []
+
+
+def test_former_disks_of_all_replicas_are_no_source_while_their_successors_run(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 2))
+    directories = {name: get_data_directory(cluster, name) for name in ("replica-0", "replica-1", "replica-2")}
+    version = publish_snapshot(cluster, "hour-0").version
+    for directory in directories.values():  # The renewal is the last version.
+        wait_until(lambda directory=directory: VersionIndex(directory).read_state().complete_version > version)
+    for name in directories:
+        cluster.kill_node(name)
+    (former := tmp_path / "former").mkdir()
+    subprocess.run(["cp", "--archive", "--sparse=always", *directories.values(), former], check=True)
+    assert create_backup(former, tmp_path / "current").omissions == []
+    for name in directories:
+        cluster.restart_node(name)
+    publish_snapshot(cluster, "hour-1")
+    monkeypatch.setattr(offline, "ARRIVAL_TIMEOUT_SECONDS", 0.1)
+    with pytest.raises(HistoryUnavailableError, match="the source lacks versions"):
+        create_backup(former, tmp_path / "stale")

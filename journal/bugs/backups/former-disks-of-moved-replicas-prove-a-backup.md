@@ -6,10 +6,11 @@ Found by a model that wrote none of the code, testing backups.
 
 **Cause.** A source with a disk for every name needs no other proof, and the former disks still had their names.
 
-**Fix.** A disk counts only if its replica's URL equals that in the newest disks' lists. Otherwise the replicas are asked.
+**Fix.** A disk counts only if its replica's URL equals that in the newest disks' lists. Otherwise the replicas are asked. The first version still passed the former disks if every replica had got a new one at its
+address. So a ready replica of the same cluster now counts even against a disk for every name.
 
-**Limit.** If every replica got a new disk at its former address, the former disks equal those of a stopped deployment.
+**Limit.** If every replica got a new disk at its former address and none is ready, the former disks equal those of a stopped deployment.
 
-**Test.** `test_former_disks_of_moved_replicas_prove_nothing` in `tests/storage/test_stale_sources.py`.
+**Tests.** The two tests of former disks in `tests/storage/test_stale_sources.py`.
 
-**Cost.** None for a deployment whose addresses have not changed.
+**Cost.** Every backup asks the replicas, which takes up to 15 s if they are cut off or have no quorum.

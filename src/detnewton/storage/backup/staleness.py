@@ -57,6 +57,15 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> None:
         indexing_names = {lists[x].own_name for x in current_names if x in lists and x.state.head.sequence_number}
         if replicas is None or not replicas.urls.keys() <= indexing_names:
             _check_replica_set(sources, disks, current_names, replicas)
+        else:
+            _check_successors(sources, replicas)
+
+
+def _check_successors(sources: Sequence[VersionIndex], replicas: ReplicaList) -> None:
+    """A disk of each replica needs no proof, but all of them may have been replaced at the same addresses."""
+    for health in asyncio.run(_fetch_healths(replicas, [])):
+        if health.is_ready and not any(source.state.head.is_foreign_to(health.cluster_id) for source in sources):
+            _wait_for_changes(sources, health)
 
 
 def _check_replica_set(
@@ -76,6 +85,8 @@ def _check_replica_set(
     has_all_disks = replica_count == 1 or len(set(names.values())) >= replica_count
     committed_names = {name for disk, name in names.items() if disk.state.head.sequence_number}
     if has_all_disks and _wait_for_indexing(disks) is None:
+        if replicas:
+            _check_successors(sources, replicas)
         return
     if replicas and (answers := _collect_answers(replicas)):
         for health in answers[-1:] if answers[-1].is_ready else answers:
