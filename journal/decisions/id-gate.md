@@ -59,7 +59,7 @@ The first version capped the harm at what the model in service expected of the f
 Any loss of gain counted at first. Renumbered ids were then rejected in a window of one that followed a window of three, whose
 larger sample had gained 1.2% more. The candidate must now have lost three quarters of the gain, as a slope of 1/2 implies.
 
-Renumbered ids pass a window of one or two. In a longer one the older rows cancel the candidate's gain, so [pairs of rows](../bugs/validation/renumbered-ids-count-as-shuffled.md) now decide.
+Renumbered ids pass a window of one or two. In a longer one the older rows cancel the candidate's gain, and they are [rejected](../bugs/validation/renumbered-ids-count-as-shuffled.md) (open).
 
 ## Ids that occur together
 

@@ -10,6 +10,7 @@ from detnewton.optimizer.statistics.row_sample import sample_rows
 from testing.retrains import publish_retrain, run_retrain
 from tests.datasets.rows import train_model
 from tests.validation.campaign_hours import write_hour
+from tests.validation.trainer import Hour, Trainer
 
 COLUMN_NAMES = ["advertiser", "publisher"]
 ROW_COUNT = 300_000
@@ -87,3 +88,15 @@ def test_scored_sample_keeps_the_rows_with_most_impressions():
     assert len(rows) < len(frame) / 4
     assert frame.impressions.nlargest(20).index.isin(rows).all()
     assert frame.impressions.values[rows] @ multiplicities == pytest.approx(ROW_COUNT, rel=0.05)
+
+
+def test_a_truncated_hour_whose_rows_share_unmodelled_effects_is_rejected():
+    trainer, generator = Trainer(weight="weight"), np.random.default_rng(1)
+    for number, row_count in enumerate([3000, 1000, 45]):
+        features, counts = generator.normal(size=(30, row_count)), generator.integers(2000, 20_000, row_count)
+        clicks = generator.binomial(counts, expit(0.1 * features.sum(axis=0) + generator.normal(-2.5, 0.5, row_count)))
+        columns = {f"x{index}": values for index, values in enumerate(features)}
+        result = trainer.run_retrain(
+            [Hour(number, {"site": columns | {"label": clicks / counts, "weight": 1.0 * counts}})]
+        )
+        assert ("the rows are too few" in "; ".join(result.violations)) == (row_count == 45)

@@ -91,6 +91,17 @@ def test_a_shift_that_fills_the_window_is_accepted():
     assert result.query.score_ages == [0]
 
 
+def test_other_columns_are_judged_by_the_last_hour_while_a_shift_lasts():
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=6), []
+    for number in range(8):
+        x, y = generator.normal(size=(2, 10_000)) * [[1], [number >= 4]]
+        labels = generator.random(10_000) < expit(x + y - 2)
+        columns = {"x": x + (20 if number >= 4 else 10), "y": y if number < 7 else np.full(10_000, -1.0)}
+        hours.append(Hour(number, {"site": columns | {"label": labels}}))
+        violations = trainer.run_retrain(hours).violations
+        assert ["column 'y' has a default value" in item for item in violations] == [True] * (number == 7)
+
+
 def build_local_hour(number, zone_shares=(0.8, 0.15, 0.05)):
     generator = np.random.default_rng(number)
     values, zones = generator.normal(size=20_000), generator.choice(3, 20_000, p=zone_shares)

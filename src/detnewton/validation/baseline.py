@@ -42,7 +42,7 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     snapshots: dict[str, TrainedSnapshot] = {}
     """The same snapshots, by name."""
     row_count: int | None = None
-    """`Model.row_count`, which stands in for its volume if `Baseline.is_lost`."""
+    """Of its window. It stands in for its volume if `Baseline.is_lost`."""
     mean_terms: np.ndarray | None = None
     """Each feature's coefficient times its mean on the training rows, by sorted name."""
     mean_offset: float | None = None
@@ -79,8 +79,9 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     id_profiles: NamedTable | None = None
     """The same for the id fields."""
     id_gains: NamedTable | None = None
-    id_effect_variances: NamedTable | None = None
-    """For both, see `accept_fields`."""
+    """See `accept_fields`."""
+    unshifted_means: NamedTable | None = None
+    """The features' means before the newest snapshots, if those share a shift. They are not in `compatible_keys`."""
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))

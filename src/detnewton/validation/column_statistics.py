@@ -12,7 +12,6 @@ _NOISE_SCORE = 3.0
 
 class ColumnStatistics(NamedTuple):
     moments: ColumnMoments
-    effective_size: float
     click_rate: float
     covariances: np.ndarray
     """With the label."""
@@ -26,9 +25,9 @@ class ColumnStatistics(NamedTuple):
 def measure_columns(moments: ColumnMoments, effective_size: float) -> ColumnStatistics:
     click_rate = moments.click_weight_sum / moments.weight_sum
     if not 0 < click_rate < 1:
-        return ColumnStatistics(moments, effective_size, click_rate, *np.zeros((3, len(moments.means))))
+        return ColumnStatistics(moments, click_rate, *np.zeros((3, len(moments.means))))
     covariances = click_rate * (moments.click_means - moments.means)
     correlations = covariances / np.sqrt(moments.variances * click_rate * (1 - click_rate))
     z_scores = np.where(np.isfinite(correlations), correlations, 0.0) * np.sqrt(effective_size)
     gains = np.maximum(z_scores**2 - _NOISE_SCORE**2, 0.0) / (2 * effective_size * compute_entropy(click_rate))
-    return ColumnStatistics(moments, effective_size, click_rate, covariances, z_scores, gains)
+    return ColumnStatistics(moments, click_rate, covariances, z_scores, gains)

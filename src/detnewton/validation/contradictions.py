@@ -69,7 +69,7 @@ def has_shifted_column(run: Sequence[ColumnStatistics], earlier_means: np.ndarra
 
     All of `run` must share the shift, which the snapshots of a trend do not.
     """
-    if earlier_means is None or not run:
+    if earlier_means is None:
         return False
     means = np.array([item.moments.means for item in run])
     limits = _MIN_DISTANCE_RATIO * np.sqrt([item.moments.variances for item in run])

@@ -26,11 +26,8 @@ _MIN_CATEGORY_SHARE = 0.95
 """A new category with a smaller share of the rows is a new campaign or version, and no default value."""
 _MIN_SENTINEL_SHARE, _MIN_SENTINEL_DISTANCE = 0.02, 10.0
 """A value that is this many accepted deviations from the mean erases the slope, even in a minority of the rows."""
-_MIN_SENTINEL_ROW_COUNT = 50
-"""A more distant value does so in a smaller share. In fewer rows it may be a heavy tail."""
 _MIN_SENTINEL_VARIANCE_RATIO = 0.9
 """Of the variance that it would cause. Cells that are spread up to the extreme cause less."""
-_MAX_RARE_SENTINEL_VARIANCE_RATIO = 1.5
 _MAX_AGE = 168
 """The number of accepted snapshots for which a majority value is remembered."""
 
@@ -60,7 +57,6 @@ class ColumnProfiles(NamedTuple):
     """True for the features of the categorical columns."""
     margin_cost: float
     """The relative increase of the log-loss for an error of variance 1 in the margins."""
-    min_sentinel_share: float = _MIN_SENTINEL_SHARE
 
 
 class _Accepted(NamedTuple):
@@ -106,9 +102,7 @@ def build_profiles(statistics: ColumnStatistics, modes: ColumnModes, feature_nam
         arrays = np.column_stack(fields).astype(np.float32).astype(np.float64)
     margin_cost = _compute_margin_cost(click_rate)
     is_category = np.pad(is_category, (0, len(mode_names)))
-    min_share = min(_MIN_SENTINEL_SHARE, _MIN_SENTINEL_ROW_COUNT / statistics.effective_size)
-    names = [*feature_names, *mode_names]
-    return ColumnProfiles._make([names, *arrays, mode_names, is_category, margin_cost, min_share])
+    return ColumnProfiles._make([[*feature_names, *mode_names], *arrays, mode_names, is_category, margin_cost])
 
 
 def build_id_profiles(sums: FieldSums, field_penalties: dict[str, float], click_rate: float) -> ColumnProfiles:
@@ -183,8 +177,9 @@ def check_default_values(
         return None
     name, share = profiles.names[index := int(harms.argmax())], float(shares[index])
     value = profiles.mode_names[name][len(name) + 1 :] if name in profiles.mode_names else f"{values[index]:g}"
-    rows = f"{share:.0%} of the rows" if share >= _MIN_SENTINEL_SHARE else f"{100 * share:.1g}% of the rows"
-    message = f"column {name!r} has a default value: it is {value} in {rows}, unlike in other snapshots"
+    message = (
+        f"column {name!r} has a default value: it is {value} in {share:.0%} of the rows, unlike in other snapshots"
+    )
     if other_count := np.count_nonzero(harms) - 1:
         message += f", and so have {other_count} more columns"
     baseline = float(accepted.mode_shares[index])
@@ -228,12 +223,8 @@ def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.n
     extremes = np.where(profiles.means > accepted.means, profiles.maxima, profiles.minima)
     distances = np.array([extremes, profiles.modes]) - accepted.means
     shares = np.array([(profiles.means - accepted.means) / distances[0], profiles.mode_share_bounds])
-    min_distances = _MIN_SENTINEL_DISTANCE * np.sqrt(np.maximum(_MIN_SENTINEL_SHARE / shares, 1.0))
-    is_sentinel = (np.abs(distances) > min_distances * accepted.deviations) & (shares > profiles.min_sentinel_share)
+    is_sentinel = (np.abs(distances) > _MIN_SENTINEL_DISTANCE * accepted.deviations) & (shares > _MIN_SENTINEL_SHARE)
     is_sentinel &= profiles.deviations**2 > _MIN_SENTINEL_VARIANCE_RATIO * shares * (1 - shares) * distances**2
-    # A slight change of the mean implies a small share, also in a column that has merely widened.
-    max_variances = accepted.deviations**2 + _MAX_RARE_SENTINEL_VARIANCE_RATIO * shares * distances**2
-    is_sentinel &= (shares > _MIN_SENTINEL_SHARE) | (profiles.deviations**2 < max_variances)
     is_extreme, is_mode = is_sentinel & (shares < 1)
     values = np.select([is_extreme, is_mode], [extremes, profiles.modes], np.nan)
     return values, np.where(is_extreme, shares[0], profiles.mode_shares)

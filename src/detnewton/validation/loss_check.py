@@ -23,6 +23,8 @@ _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
+_MIN_ROWS_PER_PARAMETER, _MAX_ROW_FALL = 4.0, 10.0
+"""A table with one row for each category always has that few rows, so their count must also have fallen."""
 _MAX_OVERCOUNT_SHARE = 1 / 3
 """Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/decisions/id-gate.md."""
 _ID_MARGIN_DISCOUNT = 1 - 1 / _DEVIATION_COUNT
@@ -57,10 +59,17 @@ class LossComparison:
     volume_ratio: float
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
     input_change: InputChange
+    row_count: float = math.inf
 
     @property
     def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
+
+    @property
+    def _lacks_rows(self) -> bool:
+        """The impressions of an aggregated row share what the model cannot fit, so few such rows are overfitted too."""
+        has_lost_rows = _MAX_ROW_FALL * self.row_count < (self.served.row_count or 0)
+        return has_lost_rows and self.row_count < _MIN_ROWS_PER_PARAMETER * self.parameter_count
 
     @property
     def _id_share(self) -> float:
@@ -129,7 +138,7 @@ class LossComparison:
         lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
         upper_bound = (1 + measured + margin * (1 - _ID_MARGIN_DISCOUNT * self._id_share)) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
-        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
+        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate and not self._lacks_rows
         if not is_verified:
             lower_bound, upper_bound, predicted = -1.0, math.inf, max(predicted, measured)
         expected = max(min(predicted, upper_bound), lower_bound)

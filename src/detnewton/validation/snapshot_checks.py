@@ -45,7 +45,6 @@ from detnewton.validation.default_values import (
 )
 from detnewton.validation.gate import build_report, check_loss
 from detnewton.validation.id_information import (
-    AcceptedFields,
     accept_fields,
     check_against_peer,
     check_fields,
@@ -54,7 +53,7 @@ from detnewton.validation.id_information import (
 from detnewton.validation.information import estimate_information
 from detnewton.validation.ledger import UnfitSnapshotsError, ValidationResult, compute_settings_digest
 from detnewton.validation.loss_check import LossComparison
-from detnewton.validation.named_table import NamedTable
+from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
 from detnewton.validation.offsets import OffsetFit, measure_offset
 from detnewton.validation.overfitting import compute_losses
 from detnewton.validation.predicted_rates import predict_click_rates
@@ -169,7 +168,7 @@ class _WindowValidator:
         """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
         review, baseline, settings = self._review, self._baseline, self._settings
         id_checks, id_profiles = self._validate_id_fields(field_fits) if field_fits else ([], baseline.id_profiles)
-        information_checks, id_fields = self._validate_id_information(field_fits)
+        information_checks, id_gains = self._validate_id_information(field_fits) if field_fits else ([], None)
         observations, peers, traffic = self._validate_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         newest = observations[0].summarize_statistics()
@@ -193,7 +192,8 @@ class _WindowValidator:
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         older_profiles = None if checks else self._columns.older_profiles
-        deferred_ages = set(self._columns.shifted_ages if older_profiles else ())
+        deferred_ages = {0} if older_profiles else set()
+        shifted_ages = deferred_ages.union(() if checks else self._columns.shifted_ages)
         segments = baseline.segments
         for age in self._list_fit_ages(observations):
             if measured := observations[age].segments:
@@ -203,8 +203,8 @@ class _WindowValidator:
             segments=segments if settings.gate else None,
             profiles=older_profiles or self._columns.profiles,
             id_profiles=id_profiles if settings.gate else baseline.id_profiles,
-            id_gains=id_fields.gains,
-            id_effect_variances=id_fields.effect_variances,
+            id_gains=id_gains if settings.gate else baseline.id_gains,
+            unshifted_means=None if checks else self._columns.unshifted_means,
             traffic=append_statistics(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -213,9 +213,7 @@ class _WindowValidator:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             is_lost=False,
             served=self._summarize_fit(),
-            compatible_keys=self._add_keys(
-                compatible_keys, {*review.build_query(settings).column_ages} - deferred_ages
-            ),
+            compatible_keys=self._add_keys(compatible_keys, {*review.build_query(settings).column_ages} - shifted_ages),
         )
         violations = [check.message for check in checks]
         return WindowValidation(
@@ -272,6 +270,7 @@ class _WindowValidator:
         return replace(
             self._comparison.summarize_fit() if self._comparison else ServedFit(),
             keys=self._review.keys,
+            row_count=round(self._window.row_count),
             snapshots={
                 name: TrainedSnapshot(
                     self._review.logical_times.get(age),
@@ -321,6 +320,7 @@ class _WindowValidator:
             },
             volume_ratio=click_count / served_click_count if served_click_count else 1.0,
             input_change=self._review.input_change,
+            row_count=self._window.row_count,
         )
 
     def _add_keys(self, old_keys: list[str], ages: set[int]) -> list[str]:
@@ -441,16 +441,36 @@ class _WindowValidator:
         if not (decision.changes_units or review.failed_check):
             checks += default_checks
         if not checks:
-            self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
-        ages = self._list_fit_ages(profiles)
-        for index, age in enumerate(ages):
-            # A shift that fills the window, or the recent snapshots, has lasted.
-            may_be_transient = len(ages) - index < min(len(review.keys), RECENT_SNAPSHOT_COUNT)
-            run = [statistics[item] for item in ages[index:]] if may_be_transient else []
-            if not decision.older_profiles and has_shifted_column(run, get_accepted_means(table, names), max_increase):
-                decision = replace(decision, older_profiles=table, shifted_ages=tuple(ages[index:]))
+            decision = self._validate_shifts(decision, statistics)
+        for age in self._list_fit_ages(profiles.keys() - {0}):
             table = accept_profiles(profiles[age], table)
-        return replace(decision, profiles=table, value_checks=checks)
+        if len(review.keys) > 1 and has_shifted_column([statistics[0]], get_accepted_means(table, names), max_increase):
+            decision = replace(decision, older_profiles=table)
+        return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
+
+    def _validate_shifts(self, decision: ColumnDecision, judged: dict[int, ColumnStatistics]) -> ColumnDecision:
+        """Add the verdicts on displaced snapshots, and record the newest ones if they share a shift that may end."""
+        review, baseline, names = self._review, self._baseline, self._update.state.feature_names
+        means, statistics = get_accepted_means(baseline.profiles, names), dict(judged)
+        if baseline.unshifted_means:
+            (means,) = select_fields(baseline.unshifted_means, names, 1)
+            for age in self._list_fit_ages(review.columns.keys() - judged.keys()):
+                moments, _ = review.columns[age].decode_values()
+                statistics[age] = measure_columns(moments, self._totals[age].overall.effective_size)
+        self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)}, means)
+        ages = self._list_fit_ages(statistics)
+        for index, age in enumerate(ages):
+            run = [statistics[item] for item in ages[index:]]
+            has_lasted = len(run) >= min(len(review.keys), RECENT_SNAPSHOT_COUNT)
+            if (
+                means is not None
+                and not has_lasted
+                and has_shifted_column(run, means, self._settings.gate_max_loss_increase)
+            ):
+                table = build_named_table(names, [means], np.arange(len(names)))
+                return replace(decision, unshifted_means=table, shifted_ages=tuple(ages[index:]))
+            means = statistics[age].moments.means
+        return decision
 
     def _validate_default_values(
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
@@ -481,17 +501,17 @@ class _WindowValidator:
             table = accept_profiles(profiles[age], table)
         return checks, table
 
-    def _validate_id_information(self, fits: FieldFits | None) -> tuple[list[FailedCheck], AcceptedFields]:
-        """Add the verdicts of the older snapshots. Return the newest one's check, and the next accepted fields."""
-        table = AcceptedFields(self._baseline.id_gains, self._baseline.id_effect_variances)
-        if fits is None or self._comparison is None or not self._settings.gate:
-            return [], table if fits or not self._settings.gate else AcceptedFields(None, None)
+    def _validate_id_information(self, fits: FieldFits) -> tuple[list[FailedCheck], NamedTable | None]:
+        """Add the verdicts of the older snapshots. Return the newest one's check, and the next `Baseline.id_gains`."""
+        table = self._baseline.id_gains
+        if self._comparison is None:
+            return [], table
         window, max_increase = self._comparison.window, self._settings.gate_max_loss_increase
         snapshots = {age: measure_fields(fits.sums[age], fits, window) for age in self._list_fit_ages(fits.sums)}
         checks = {age: check_fields(fields, table, max_increase) for age, fields in snapshots.items()}
-        if table.gains is None:
+        if table is None:
             check_snapshot = partial(check_against_peer, max_increase=max_increase)
-            checks |= check_against_peers(snapshots, lambda fields, _: accept_fields(fields), check_snapshot)
+            checks |= check_against_peers(snapshots, lambda fields, _: fields, check_snapshot)
         for age, check in checks.items():
             if check and age > 0:
                 self._add_verdict(age, check.message, depends_on_columns=True)
@@ -530,7 +550,7 @@ class _WindowValidator:
         check = FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=message)
         raise UnfitSnapshotsError(self._verdicts, is_permanent=False, failed_check=check)
 
-    def _validate_displacements(self, statistics: dict[int, ColumnStatistics]) -> None:
+    def _validate_displacements(self, statistics: dict[int, ColumnStatistics], means: np.ndarray | None) -> None:
         if len(statistics) == 1:
             return
         review, settings, names = self._review, self._settings, self._update.state.feature_names
@@ -539,7 +559,6 @@ class _WindowValidator:
             totals, decay = self._totals[age].overall, compute_decay(age, settings.half_life, review.snapshot_ages)
             magnitudes[age] = measure_scales(review.columns[age], totals.effective_size).get_log_magnitudes()
             shares[age] = decay * totals.weight_sum / self._window.weight_sum
-        means = get_accepted_means(self._baseline.profiles, names)
         columns = find_displaced_columns(statistics, magnitudes, shares, means, settings.gate_max_loss_increase)
         for age, column in columns.items():
             own, newest = (
