@@ -71,8 +71,9 @@ def test_default_id_l2_counts_impressions(start_cluster, tmp_path):
         ([0, 0, 1], [3, 50, 1], False),
         ([0.5, 0, 1], [4, 2.5, 1], False),
         ([0.02, 0.5, 1], [10, 10, 1], False),
+        ([0.333, 0, 1], [300, 5000, 100], False),
     ],
-    ids=["rounded rate", "sample weights", "fractional weight", "soft labels"],
+    ids=["rounded rate", "sample weights", "fractional weight", "soft labels", "scaled counts"],
 )
 def test_only_integer_weights_of_possible_rates_count_impressions(labels, weights, expected):
     rows = build_split_rows(np.eye(3), np.array(labels, float), np.array(weights, float))
@@ -90,13 +91,16 @@ def test_scored_sample_keeps_the_rows_with_most_impressions():
     assert frame.impressions.values[rows] @ multiplicities == pytest.approx(ROW_COUNT, rel=0.05)
 
 
-def test_a_truncated_hour_whose_rows_share_unmodelled_effects_is_rejected():
+@pytest.mark.parametrize(
+    ("small_row_count", "deviation", "factor"), [(45, 0.5, 1), (130, 0.8, 1), (200, 0.0, 100), (200, 0.0, 37.3)]
+)
+def test_a_truncated_hour_of_dependent_impressions_is_rejected(small_row_count, deviation, factor):
+    """A row's impressions share a residual of `deviation`, or its count is that of a sample times `factor`."""
     trainer, generator = Trainer(weight="weight"), np.random.default_rng(1)
-    for number, row_count in enumerate([3000, 1000, 45]):
-        features, counts = generator.normal(size=(30, row_count)), generator.integers(2000, 20_000, row_count)
-        clicks = generator.binomial(counts, expit(0.1 * features.sum(axis=0) + generator.normal(-2.5, 0.5, row_count)))
+    for number, row_count in enumerate([6000, 6000, 3000, small_row_count]):
+        features, residuals = generator.normal(size=(30, row_count)), generator.normal(-2.5, deviation, row_count)
+        counts = generator.integers(*((2000, 20_000) if factor == 1 else (2, 20)), row_count)
+        rates = generator.binomial(counts, expit(0.1 * features.sum(axis=0) + residuals)) / counts
         columns = {f"x{index}": values for index, values in enumerate(features)}
-        result = trainer.run_retrain(
-            [Hour(number, {"site": columns | {"label": clicks / counts, "weight": 1.0 * counts}})]
-        )
-        assert ("the rows are too few" in "; ".join(result.violations)) == (row_count == 45)
+        columns |= {"label": rates, "weight": np.round(1.0 * factor * counts)}
+        assert bool(trainer.run_retrain([Hour(number, {"site": columns})]).violations) == (number == 3), number

@@ -6,7 +6,7 @@ gave an equally good model every hour, and each was rejected. Their default `id_
 **Cause.** Each row counted as one weighted click and one weighted non-click. A few rows hold most impressions, so the effective size was 3,700 instead of 1.5 million.
 
 **Fix.** A click rate's weight is documented as its impression count, so no setting is needed. A block has impression counts if it has a rate strictly
-between 0 and 1, its weights are integers, and each such rate rounds to at least one click and one non-click. Soft labels and scaled weights fail that, and count as before.
+between 0 and 1, its weights are integers without a common factor, and each such rate rounds to at least one click and one non-click. Soft labels and scaled weights fail that, and count as before.
 
 - Workers give each counted impression the weight 1 in the gate's sums, and draw the scored rows in proportion to their impressions.
 - One such block makes the whole snapshot count impressions for its effective size and for `id_l2`, because a file that is sorted by rate has blocks without any.

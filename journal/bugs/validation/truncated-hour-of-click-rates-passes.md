@@ -1,14 +1,23 @@
 # A truncated hour of click rates was published
 
 A model that wrote none of the code found it, testing [the counting of impressions](aggregated-click-rates-are-rejected.md). After hours of 3,000 aggregated rows with 30 features,
-one of 45 rows was published with a model over 2% worse. Release 0.5.0 rejected it.
+one of 45 rows was published with a model 11.7% worse. Release 0.5.0 rejected it.
 
 **Cause.** The impressions of one row share whatever the model cannot fit, so they are not independent evidence, and 31 parameters fitted 45 such residuals.
+Counts of a sample that were multiplied by 100 had the same effect, and a default `id_l2` that was 100 times too low.
 
-**Fix.** A model is unverified if its window has under 4 rows for each effective parameter, and a tenth of the rows of the model in service. The second condition admits tables that always have one row for each category.
+**Fix.**
 
-**Test.** `test_a_truncated_hour_whose_rows_share_unmodelled_effects_is_rejected` in `tests/validation/test_aggregated_rows.py`.
+- Workers sum the rows' squared residuals. Their ratio to those of independent impressions multiplies the optimism, as copies of rows do: only if the product has doubled,
+  and up to twice the measured gain. A misfit that recurs in every hour therefore costs nothing.
+- Nearly as many parameters as rows leave no residuals. So a model is unverified with under 4 rows for each effective parameter, if its rows have also fallen 10-fold.
+- Weights with a common factor are no impression counts.
 
-**Cost.** The baseline stores the row count, so the first retrain after an upgrade lacks this check.
+**Failed attempt.** The second rule alone published 130 rows of multiplied counts, 9.8% worse.
 
-**Limit.** With more rows, large shared residuals, or counts that were multiplied after sampling, the noise is still understated, as it is for the same impressions as single rows.
+**Test.** `test_a_truncated_hour_of_dependent_impressions_is_rejected` in `tests/validation/test_aggregated_rows.py`.
+
+**Cost.** The loss sums and the baseline gain two numbers each. The time was not measured.
+
+**Limit.** The default `id_l2` and the checks of click rates assume independent impressions, as they do for single rows. So counts that were multiplied by a factor
+that is no integer, or differs between rows, need an explicit `id_l2`.

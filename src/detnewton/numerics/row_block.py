@@ -363,10 +363,15 @@ def pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
 
 
 def _has_impression_counts(labels: np.ndarray, weights: np.ndarray) -> bool:
-    """Return whether there are click rates, and each rounds to at least one click and one non-click of its weight."""
+    """Return whether there are click rates, and each rounds to at least one click and one non-click of its weight.
+
+    Weights with a common factor may be the counts of a sample, multiplied by the inverse of its rate.
+    """
     if labels.dtype.kind != "f" or not (is_rate := (labels > 0) & (labels < 1) & (weights > 0)).any():
         return False
-    return bool((weights == np.round(weights)).all() and split_by_class(labels, weights)[:, is_rate].min() > 0.5)
+    counts = np.minimum(weights, 2.0**53).astype(np.int64)
+    has_counts = (counts == weights).all() and np.gcd.reduce(counts) == 1
+    return bool(has_counts and split_by_class(labels, weights)[:, is_rate].min() > 0.5)
 
 
 def pad_labels(labels: np.ndarray, padded_count: int) -> np.ndarray:

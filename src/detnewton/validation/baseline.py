@@ -37,6 +37,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """Of its log-loss, over the variance of its labels. None if it was not scored."""
     copy_factor: float | None = None
     """Its clicks over its distinct clicks. None if that was not measured."""
+    dispersion: float = 1.0
+    """See `LossComparison.dispersion`."""
     keys: list[str] = []
     """Of the snapshots of its window."""
     snapshots: dict[str, TrainedSnapshot] = {}

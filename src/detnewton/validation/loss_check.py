@@ -87,14 +87,33 @@ class LossComparison:
     @property
     def has_duplicates(self) -> bool:
         """Whether copied rows have raised `optimism`."""
-        return self.optimism > self._independent_optimism
+        return self._copied_optimism > self._independent_optimism
 
     @cached_property
     def _independent_optimism(self) -> float:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
 
     @cached_property
+    def dispersion(self) -> float:
+        """The variance of aggregated rows' residuals over that of independent impressions, and at least 1."""
+        squares, variances = self.sums.dispersion_sums
+        residual_share = max(1 - self.parameter_count / self.row_count, 1 / _MIN_ROWS_PER_PARAMETER)
+        return max(1.0, squares / variances / residual_share) if variances else 1.0
+
+    @cached_property
     def optimism(self) -> float:
+        """The dispersion multiplies the optimism, as copies do.
+
+        Only a rise of that product counts, because a residual that recurs in every hour is no noise.
+        """
+        optimism, served_excess = self._copied_optimism, (self.served.dispersion - 1) * self.served_optimism
+        dispersed = self.dispersion * self._independent_optimism
+        if self.window.current is None or dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+            return optimism
+        return max(optimism, min(dispersed - served_excess, 2 * (self.window.current - self.window.candidate)))
+
+    @cached_property
+    def _copied_optimism(self) -> float:
         """Copies of a row add no information, so they multiply the optimism.
 
         Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
@@ -148,7 +167,9 @@ class LossComparison:
     def summarize_fit(self) -> ServedFit:
         """Return what later retrains need to know of the candidate's losses once it is in service."""
         return ServedFit(
-            optimism=self._independent_optimism / self.window.label_variance, copy_factor=self._copy_factor
+            optimism=self._independent_optimism / self.window.label_variance,
+            copy_factor=self._copy_factor,
+            dispersion=self.dispersion,
         )
 
     def bound_change(self, ages: Collection[int]) -> float:

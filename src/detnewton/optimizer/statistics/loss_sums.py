@@ -51,6 +51,8 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """The weighted sums of the probabilities p that the model in service predicts and of p * (1 - p), or zeros."""
     duplicate_click_weight: float = 0.0
     """The training weight of the clicks that are copies of another row of their block."""
+    dispersion_sums: tuple[float, float] = (0.0, 0.0)
+    """Of the rows with impression counts: their squared weighted residuals, and what independent impressions give."""
 
     def list_arrays(self) -> list[np.ndarray]:
         optional = [] if self.correction_sums is None else [self.correction_sums]
@@ -66,6 +68,7 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and all(np.isfinite(values).all() and values.min() >= 0 for values in self.list_arrays())
             and (self.correction_sums is None or len(self.correction_sums) == 1)
             and all(0 <= value < math.inf for value in (*self.current_moments, self.duplicate_click_weight))
+            and all(0 <= value < math.inf for value in self.dispersion_sums)
         )
 
     def select_candidate(self, index: int) -> "LossSums":
@@ -75,7 +78,7 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         snapshots = {age: np.delete(values, others) for age, values in self.snapshots.items()}
         divergences = self.divergences.reshape(-1, 2)[index]
         held_out = np.delete(self.held_out, others)
-        shared = self.correction_sums, self.current_moments, self.duplicate_click_weight
+        shared = self.correction_sums, self.current_moments, self.duplicate_click_weight, self.dispersion_sums
         return LossSums(snapshots, held_out, histograms[index], divergences, *shared)
 
 
@@ -93,6 +96,7 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
         np.sum(correction_parts, axis=0) if correction_parts else None,
         tuple(np.sum([part.current_moments for part in parts], axis=0).tolist()),
         math.fsum(part.duplicate_click_weight for part in parts),
+        tuple(np.sum([part.dispersion_sums for part in parts], axis=0).tolist()),
     )
 
 
@@ -124,7 +128,18 @@ def sum_losses(
         None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
         _sum_duplicate_clicks(training_margins, labels == 1, totals, sample.multiplicities * counts),
+        _sum_dispersion(training_margins[0], labels, totals, weights / counts, decay)
+        if block.has_impression_counts
+        else (0.0, 0.0),
     )
+
+
+def _sum_dispersion(
+    margins: np.ndarray, rates: np.ndarray, totals: np.ndarray, row_weights: np.ndarray, decay: float
+) -> tuple[float, float]:
+    probabilities = (1 + np.tanh(margins / 2)) / 2
+    squares, variances = row_weights * (rates - probabilities) ** 2, decay * probabilities * (1 - probabilities)
+    return float(totals @ squares), float(totals @ variances)
 
 
 def _sum_duplicate_clicks(
