@@ -21,13 +21,14 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.cache.compaction import Compactor
+from detnewton.cache.concurrency import estimate_retrain_count
 from detnewton.cache.eviction import evict_chunks, evict_own_chunks
 from detnewton.cache.matrix_memory import (
     MAX_MATRIX_SHARE,
     check_matrix_bytes,
     compute_required_memory_limit,
-    estimate_matrix_bytes,
-    estimate_vector_bytes,
+    estimate_model_bytes,
+    find_vector_error,
 )
 from detnewton.cache.scans import (
     LoadFailure,
@@ -46,9 +47,10 @@ from detnewton.cache.split_cache import (
     SplitCache,
     count_split_bytes,
     get_row_key,
+    set_mapped_allocation,
     trim_heap,
 )
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.splits import SplitSize
 from detnewton.loading.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, Segment, summarize_split
 from detnewton.loading.probes import (
@@ -110,6 +112,8 @@ _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit that keeps no rows. It serves read buffers and streamed speculative tasks."""
 _MAX_LOADING_SHARE = 1 / 5
 """Of the rows' memory, which summaries leave to the chunks that are being loaded, unless two of those need more."""
+_MAX_BATCH_SHARE = 0.8
+"""Of the rows' memory. Beside a larger batch, chunks do not become smaller."""
 _MAX_RETAINED_SHARE = 3 / 4
 """Of a chunk's maximum size: the stored bytes that are kept between the chunks of a row group."""
 _STALLED_PARSER_SHARE = 0.75
@@ -209,15 +213,16 @@ class SplitPipeline:
         self._other_buffer_byte_count = 0
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._compactor = Compactor(self._cache)
-        self._is_starting_scans = False
+        self._is_starting_scans = self._is_reservation_clipped = False
         self._reserve_matrices()
 
     def _reserve_matrices(self) -> None:
         """Also reserve the id vectors, and leave the rest of the limit to the cache."""
-        allocations = (item for item in self._allocations.values() if item.has_local_steps and item.is_open)
-        byte_count = estimate_matrix_bytes([item.columns for item in allocations if item.columns], self.thread_count)
-        byte_count += estimate_vector_bytes(item.vector_byte_count for item in self._allocations.values())
+        byte_count = estimate_model_bytes(self._allocations.values(), self.thread_count)
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
+        if (is_clipped := byte_count > MAX_MATRIX_SHARE * self.memory_limit) != self._is_reservation_clipped:
+            self._is_reservation_clipped = is_clipped
+            set_mapped_allocation(is_clipped)  # The estimate includes freed heap memory, which is thus avoided.
         self._cache.memory_limit = limit
         self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
         self._row_capacity = limit - self._reserve_byte_count
@@ -286,7 +291,7 @@ class SplitPipeline:
         """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
         `snapshots` is the window of `slot`. Cached splits outside every slot's window give up their memory first.
-        The matrix estimates apply only if `has_local_steps`, because other methods can need far fewer matrices.
+        Methods without `has_local_steps` need fewer matrices.
         """
         with self._condition:
             allocation = self._get_allocation(slot)
@@ -383,6 +388,12 @@ class SplitPipeline:
         """Return `estimate_capacity`, or 0 if no split has been loaded yet."""
         with self._condition:
             return 0 if self._get_allocation(slot).rows_per_byte is None else self.estimate_capacity(slot)
+
+    def estimate_retrain_count(self) -> int:
+        """Return how many retrains like the running ones fit in memory together, or 0 if that is unknown."""
+        with self._condition:
+            allocations = [item for item in self._allocations.values() if item.is_open and item.slot]
+            return estimate_retrain_count(allocations, self.memory_limit, self._reserve_byte_count, self.thread_count)
 
     def estimate_row_count(self, indices: Iterable[int], slot: str = "") -> int:
         """Return the selected rows that a scan of these splits receives. For unloaded ones, it follows from bytes."""
@@ -705,8 +716,8 @@ class SplitPipeline:
         return _Load(members, self._owners, parser_byte_count, split.has_passed_checks, sibling)
 
     def _has_matrix_memory(self, allocation: SlotAllocation) -> bool:
-        columns = allocation.columns if allocation.has_local_steps else None
-        return columns is None or compute_required_memory_limit(columns) <= self.memory_limit
+        columns, has_local_steps = allocation.columns, allocation.has_local_steps
+        return columns is None or compute_required_memory_limit(columns, has_local_steps) <= self.memory_limit
 
     def _list_competing_loads(self, split: PipelineSplit) -> list[_Load]:
         return [load for load in self._loads if (owner := load.owner) and owner.priority <= split.priority]
@@ -807,10 +818,10 @@ class SplitPipeline:
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=list(set().union(*inputs, *(get_role_columns(key.settings) for key in keys))),
-                min_required_limit=compute_required_memory_limit(cached.key.columns) if has_local_steps else 0,
+                min_required_limit=compute_required_memory_limit(cached.key.columns, has_local_steps),
             )
-        if has_local_steps:  # Last, so that the limit in its error also holds the batches.
-            check_matrix_bytes(cached.key.columns, self.memory_limit)
+        # Last, so that the limit in its error also holds the batches.
+        check_matrix_bytes(cached.key.columns, self.memory_limit, has_local_steps)
         with self._condition:
             reads = self._list_unprobed_reads()
             byte_count = max(byte_count, cached.batch_byte_count)
@@ -852,9 +863,12 @@ class SplitPipeline:
         reader.has_large_pages = bool(cached.batch_byte_count) and reader.source.files[0].is_splittable
         with self._condition:
             # Half of the memory leaves room to load one chunk while another is evaluated.
-            batch_share = (cached.batch_byte_count or 0) / self._row_capacity
+            usable_bytes, capacity = self._count_usable_bytes(load.get_owner()), self._row_capacity
+            if _count_slot_bytes(load.members):  # A layout is permanent, and the id vectors arrive only in round 1.
+                capacity = min(capacity, int((1 - _RESERVE_SHARE) * (1 - MAX_MATRIX_SHARE) * self.memory_limit))
+            batch_share = min((cached.batch_byte_count or 0) / capacity, _MAX_BATCH_SHARE)
             share = (1 - max(PARSER_SHARE * bool(load.parser_byte_count), batch_share)) / 2
-            layout.max_byte_count = layout.max_byte_count or int(share * self._count_usable_bytes(load.get_owner()))
+            layout.max_byte_count = layout.max_byte_count or int(share * min(usable_bytes, capacity))
             layout.max_byte_count -= layout.max_byte_count % choose_page_size(layout.max_byte_count)
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
@@ -1014,7 +1028,7 @@ class SplitPipeline:
             if not self._is_deadlocked() or any(item.is_pinned for item in self._allocations.values()):
                 return False
             self._cache.evict_to_fit(byte_count)
-            logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+            self._check_oversized_chunk(load, byte_count)
             return True
 
         load.needs_memory, deadlock_time = True, 0.0
@@ -1031,8 +1045,7 @@ class SplitPipeline:
             if self._cache.evict_to_fit(byte_count):
                 break  # Only the reserve is left.
             if load.parser_byte_count + byte_count > self._cache.memory_limit:
-                # `check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
-                logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+                self._check_oversized_chunk(load, byte_count)
                 break
             if time.monotonic() > deadlock_time + _MEMORY_TIMEOUT_SECONDS:
                 raise DataUnavailableError(
@@ -1041,6 +1054,16 @@ class SplitPipeline:
                     f"{_MEMORY_TIMEOUT_SECONDS:g} s; {sum(other.is_stalled for other in self._loads)} reads are stalled"
                 )
         load.needs_memory, load.progress_time = False, time.monotonic()
+
+    def _check_oversized_chunk(self, load: _Load, byte_count: int) -> None:
+        """`check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
+
+        Raise `MemoryLimitError` if id vectors, which arrive after that check, have taken the allowance too.
+        """
+        vector_byte_count = load.get_owner().allocation.vector_byte_count
+        if error := find_vector_error(vector_byte_count, self.memory_limit, load.parser_byte_count + byte_count):
+            raise error
+        logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
@@ -1307,6 +1330,8 @@ def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
 def _diagnose_failure(cached: CachedSplit, reader: SplitReader, error: Exception) -> LoadFailure | None:
     """Return the failure of a load that served only `cached`, or None if its files must be read again to decide."""
     source = reader.source
+    if isinstance(error, MemoryLimitError):
+        return LoadFailure(error, SplitSize())
     if cached.summary and isinstance(error, InputError):
         error = DataUnavailableError(f"{error}; an earlier read of its rows succeeded")
     if source.may_have_corrupt_response(error) and not cached.has_decoding_error:

@@ -27,6 +27,8 @@ _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,),
 _PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
 """Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
 _MIN_CHUNK_METADATA_BYTES = 8
+_PARSED_CHUNK_BYTES = 1500
+"""Measured: what Arrow's metadata and the page decoder's jobs take for each column chunk of a file."""
 _DICTIONARY_PAGE = 2
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
@@ -63,6 +65,8 @@ class ParquetLayout:
     metadata: pq.FileMetaData
     leaf_indexes: dict[str, list[int]]
     field_paths: dict[str, FieldPath] = field(default_factory=dict)
+    max_sampled_chunk_size: float = math.inf
+    """Above it, every page of a remote chunk is measured."""
     _jobs: np.ndarray | None = None
     _uncompressed_sizes: np.ndarray | None = None
     _null_counts: np.ndarray | None = None
@@ -135,6 +139,7 @@ class ParquetLayout:
         """Yield the pages of each chunk above `min_size` bytes.
 
         Each header of a remote file takes a serial request, so the largest chunk's first page stands for the others.
+        That does not apply to a chunk above `max_sampled_chunk_size`.
         """
         self.get_jobs()
         if self._uncompressed_sizes is None:
@@ -144,6 +149,12 @@ class ParquetLayout:
         for row, column in indexes[:max_count]:
             yield list(itertools.islice(self._read_pages(row_groups[row], leaves[column], min_size), max_count))
             report_progress()
+        for row, column in () if self.file.is_local else np.argwhere(sizes > self.max_sampled_chunk_size):
+            pages = []
+            for page in self._read_pages(row_groups[row], leaves[column], int(self.max_sampled_chunk_size)):
+                pages.append(page)
+                report_progress()
+            yield pages
 
     def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
         """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""
@@ -323,12 +334,16 @@ def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator
         start += header_size + int(headers[0, 2])
 
 
-def may_have_large_pages(footer: bytes) -> bool:
-    """If not, `ParquetLayout` measures no page. This is much faster than opening the file with Arrow."""
+def measure_chunks(footer: bytes) -> tuple[int, bool]:
+    """Return the memory of the parsed footer, and whether `ParquetLayout` may find large pages.
+
+    This is much faster than opening the file with Arrow, and takes little memory.
+    """
     sizes = _read_records(
         np.frombuffer(footer, np.uint8), _CHUNK_METADATA, [(6,)], len(footer) // _MIN_CHUNK_METADATA_BYTES
     )
-    return not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
+    may_have_large_pages = not len(sizes) or bool(sizes.max() > min(_LARGE_CHUNK_BYTES, _LARGE_NUMERIC_PAGE_BYTES))
+    return _PARSED_CHUNK_BYTES * len(sizes), may_have_large_pages
 
 
 def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
