@@ -121,6 +121,16 @@ def test_a_local_hour_that_predicts_clicks_may_wrap_at_the_first_midnight(zone_s
         check_expectation((result.violations, result.skipped) == ([], {}), (number, result.violations, result.skipped))
 
 
+@pytest.mark.parametrize("factor", [10, 0.1])
+def test_a_price_whose_floor_has_changed_may_not_change_its_units(factor):
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=3), []
+    for number, (floor, unit) in enumerate([(2.0, 1), (2.0, 1), (2.5, 1), (2.5, factor)]):
+        prices = floor + generator.uniform(0, 4, 30_000) * (generator.random(30_000) > 0.6)
+        labels = generator.random(30_000) < expit(0.7 * prices - 4)
+        hours.append(Hour(number, {"site": {"price": unit * prices, "label": labels}}))
+        assert ("has other units" in "; ".join(trainer.run_retrain(hours).violations)) == (unit != 1)
+
+
 def test_a_local_hour_may_not_change_its_units():
     trainer, hours = Trainer(window=4), [build_local_hour(number) for number in range(20, 23)]
     for hour_count in range(1, 4):

@@ -42,3 +42,12 @@ def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, 
         write_columns(path, replacement)
         (path.parent / "_SUCCESS").touch()
         assert run_retrain(client, name, publish=False, **settings).served_evaluation.is_in_sample == expected, change
+
+
+def test_a_large_holdout_does_not_make_new_rows_in_sample(start_cluster, tmp_path):
+    write_columns(path := tmp_path / "data/hour-1/part.parquet", columns := build_columns(5000, seed=0))
+    client = start_cluster(tmp_path / "data", "--workers=1", "--holdout-fraction=0.3", replica_count=1).client
+    publish_retrain(client, "hour-1")
+    for seed in range(6):
+        write_columns(path, build_columns(5000, seed=seed) if seed else {k: v[::-1] for k, v in columns.items()})
+        assert run_retrain(client, "hour-1", publish=False).served_evaluation.is_in_sample == (seed == 0)

@@ -9,7 +9,10 @@ Release 0.5.0 compared the files, so `touch` made the flag false.
 **Fix.** A model stores the means of up to 32 features of its newest snapshot. Replaced files are in sample if their means are nearer to these
 than those of independent rows are with a probability of 0.1%. With five features or more, that covers the removal of about 8% of the rows at random, and any late labels.
 Without stored means, as for a model of ids alone or an older snapshot of its window, the click rate takes their place, so nearly only equal rows count.
-A holdout widens the limit, because other files hold out other rows: with a large one and few features, as many new rows can still count as in sample.
+Other files hold out other rows, so a holdout widens the limit, but only if the window's weight and clicks, held-out ones included, are unchanged.
+
+**Retest.** Another model found that a holdout of 0.2 alone widened it so much that 8 of 16 new snapshots were in sample. The condition on the totals cures that
+(`test_a_large_holdout_does_not_make_new_rows_in_sample`). A correction that also redraws a large holdout now counts as new rows.
 
 The comparison of the two models still recognizes snapshots by name, because a correction that changes the means must not be rejected.
 

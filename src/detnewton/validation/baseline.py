@@ -45,6 +45,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """The same snapshots, by name."""
     row_count: int | None = None
     """Of its window. It stands in for its volume if `Baseline.is_lost`."""
+    total_weights: tuple[float, float] | None = None
+    """The weight sums of its window's rows and of their clicks, held-out ones included."""
     mean_terms: np.ndarray | None = None
     """Each feature's coefficient times its mean on the training rows, by sorted name."""
     mean_offset: float | None = None

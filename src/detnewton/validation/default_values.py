@@ -210,8 +210,8 @@ def get_accepted_means(table: NamedTable | None, feature_names: Sequence[str]) -
 
 
 def find_cyclic_columns(table: NamedTable | None, feature_names: Sequence[str]) -> np.ndarray:
-    """Return the mask of the columns whose majority value changes between snapshots, as an hour of the day does."""
-    return np.asarray(_Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).change_ages < _MAX_AGE)
+    """Return the mask of the columns whose majority value changed in the last snapshot, as an hour of the day does."""
+    return np.asarray(_Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).change_ages == 0)
 
 
 def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.ndarray, np.ndarray]:

@@ -27,9 +27,12 @@ def summarize_means(moments: ColumnMoments, feature_names: list[str], effective_
 
 
 def has_trained_rows(
-    trained: TrainedSnapshot, means: NamedTable | None, totals: Totals, holdout_fraction: float
+    trained: TrainedSnapshot, means: NamedTable | None, totals: Totals, redrawn_fraction: float
 ) -> bool:
-    """Compare the features' means, which late labels do not change, or without any the click rates."""
+    """Compare the features' means, which late labels do not change, or without any the click rates.
+
+    `redrawn_fraction` is the holdout's fraction if other rows may be held out now, and otherwise 0.
+    """
     if trained.class_weights is None or not trained.class_weights[0]:
         return False
     weight_sum, click_weight_sum = trained.class_weights
@@ -37,10 +40,7 @@ def has_trained_rows(
         variance = 2 * totals.click_rate * (1 - totals.click_rate) / totals.effective_size
         scores = np.array([(totals.click_rate - click_weight_sum / weight_sum) / (math.sqrt(variance) or 1.0)])
     limit, upper_quantile = _MEAN_SQUARE_QUANTILES[min(len(scores), len(_MEAN_SQUARE_QUANTILES)) - 1]
-    # Other files hold out other rows, which changes the training weight only by chance.
-    if abs(weight_sum / totals.weight_sum - 1) < 4 * math.sqrt(2 * holdout_fraction / totals.effective_size):
-        limit += holdout_fraction * upper_quantile
-    return bool(np.square(scores).mean() < limit)
+    return bool(np.square(scores).mean() < limit + redrawn_fraction * upper_quantile)
 
 
 def _compute_scores(first: NamedTable | None, second: NamedTable | None) -> np.ndarray:

@@ -152,7 +152,18 @@ class _WindowValidator:
         if 0 not in review.find_shared_ages() | review.find_ambiguous_ages():
             return False
         trained, totals = served.snapshots[review.snapshots[0]], self._totals[0].overall
-        return has_trained_rows(trained, self._columns.newest_means, totals, self._settings.holdout_fraction)
+        # Other files hold out other rows. That moves the training rows' means, but no total of all rows.
+        weights, served_weights = self._sum_total_weights(), served.total_weights
+        has_same_totals = weights and served_weights and all(map(math.isclose, weights, served_weights))
+        redrawn_fraction = self._settings.holdout_fraction if has_same_totals else 0.0
+        return has_trained_rows(trained, self._columns.newest_means, totals, redrawn_fraction)
+
+    def _sum_total_weights(self) -> tuple[float, float] | None:
+        """Return `ServedFit.total_weights`."""
+        if self._comparison is None:
+            return None
+        non_clicks, clicks = self._comparison.sums.held_out[: LossField.NON_CLICK_SQUARED_WEIGHT].tolist()
+        return self._window.weight_sum + non_clicks + clicks, self._window.click_weight_sum + clicks
 
     def validate_loaded_rows(self) -> Review:
         self._validate_older_snapshots()
@@ -270,6 +281,7 @@ class _WindowValidator:
         return replace(
             self._comparison.summarize_fit() if self._comparison else ServedFit(),
             keys=self._review.keys,
+            total_weights=self._sum_total_weights(),
             row_count=round(self._window.row_count),
             snapshots={
                 name: TrainedSnapshot(

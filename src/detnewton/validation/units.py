@@ -150,12 +150,12 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
     ) -> list[DeviationChange]:
         """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest.
 
-        A column of `is_cyclic` may wrap around in a part of the rows, which does not raise its peak.
+        A column of `is_cyclic` may wrap around in a part of the rows, which widens it and keeps its peak.
         """
         (lows, highs), deviations = self.get_bounds()[:, _DEVIATION], snapshot.get_bounds()[0, _DEVIATION]
         usual = np.clip(deviations, lows, highs)
         peak_rises = snapshot.get_bounds()[0, _PEAK] - self.get_bounds()[1, _PEAK]
-        may_wrap = is_cyclic & (peak_rises < _LOG_RESCALING_LIMIT)
+        may_wrap = is_cyclic & (deviations > usual) & (np.abs(peak_rises) < _LOG_RESCALING_LIMIT)
         gaps = np.nan_to_num(np.abs(deviations - usual)) * ~may_wrap
         magnitudes, usual_magnitudes = (
             item.get_bounds()[:, [_TYPICAL, _PEAK]].mean(axis=0) for item in (snapshot, self)
