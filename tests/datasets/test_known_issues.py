@@ -56,6 +56,7 @@ def test_window_has_the_repeated_hour_of_daylight_saving_time(tmp_path, head, ta
             assert list_names(window_names, derive_pattern(names[start])) == window_names
 
 
+@expect_known_issue("the ids have the names of hours that recur each day")
 @pytest.mark.parametrize("name_format", ["2027-03-0{}/{}", "2027-03-0{}-{}", "2027/03/0{}/{}/clicks"])
 @pytest.mark.parametrize("numbers", [(11, 12), (3, 7, 12), (0, 1, 2, 12), (12, 13, 23)])
 def test_window_does_not_mix_small_ids_without_a_key(tmp_path, name_format, numbers):
@@ -78,8 +79,20 @@ def test_window_does_not_mix_the_small_ids_of_the_first_day(tmp_path):
         [["09", "10", "11"]] * 3,
         [[12]] * 3,
         [range(24), range(6), range(6)],
+        [[12, 18]] * 3,
+        [range(9, 18)] * 3,
     ],
-    ids=["hourly", "late_start", "every_sixth", "every_sixth_to_23", "padded", "daily", "outage"],
+    ids=[
+        "hourly",
+        "late_start",
+        "every_sixth",
+        "every_sixth_to_23",
+        "padded",
+        "daily",
+        "outage",
+        "twice_daily",
+        "business_hours",
+    ],
 )
 def test_window_of_hours_without_a_key_needs_no_pattern(tmp_path, days):
     names = [f"2027-03-0{day}/{hour}" for day, hours in enumerate(days, 1) for hour in hours]
@@ -104,6 +117,7 @@ def test_misdated_row_does_not_complete_an_hour_that_is_a_counter(tmp_path, key)
     check_expectation(name == f"dt={day}/{key}=1", name)
 
 
+@expect_known_issue("it equals a lineage record, or a consumer's list of processed files")
 @pytest.mark.parametrize(
     "log_path",
     [
@@ -111,7 +125,7 @@ def test_misdated_row_does_not_complete_an_hour_that_is_a_counter(tmp_path, key)
         "_catalog/current",
         "data/.table_metadata/v1/files.json",
         ".txn_log/000001",
-        pytest.param("data/.state/current", marks=expect_known_issue("it equals a consumer's list of processed files")),
+        "data/.state/current",
     ],
 )
 def test_file_that_an_unknown_log_has_removed_is_not_read(tmp_path, log_path):
@@ -122,7 +136,15 @@ def test_file_that_an_unknown_log_has_removed_is_not_read(tmp_path, log_path):
         check_expectation(paths == [str(tmp_path / "data/current.csv")], paths)
 
 
-@pytest.mark.parametrize(("directory", "text"), [(".metadata", "version=4\n"), (".catalog.ignored", "a.csv\n")])
+@pytest.mark.parametrize(
+    ("directory", "text"),
+    [
+        (".metadata", "version=4\n"),
+        (".metadata", '{"source": "s3://raw/events.csv"}'),
+        (".metadata", '{"output": "a.csv"}'),
+        (".catalog.ignored", "a.csv\n"),
+    ],
+)
 def test_hidden_directory_that_is_no_log_is_skipped(tmp_path, directory, text):
     write_rows(tmp_path, "a.csv", "b.csv", f"{directory}/current")
     (tmp_path / directory / "current").write_text(text)

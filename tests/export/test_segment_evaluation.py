@@ -14,6 +14,7 @@ from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.grouped_metrics import GroupedMetrics, GroupedRows
 from testing.commands import run_command
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.models import build_model
 from testing.paired_samples import SCENARIOS, compute_differences, compute_rate_metrics, measure_coverage
 from testing.shards import build_columns, write_columns
@@ -87,7 +88,7 @@ def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     metrics = GroupedMetrics([rows].copy, group_count, 2)
     errors = metrics.values[0, 0] - metrics.values[1, 0] - expected
     half_widths = metrics.compute_half_widths()[0]
-    coverage = np.mean(np.abs(errors) <= half_widths)
+    coverage = np.mean((np.abs(errors) <= half_widths)[half_widths > 0])  # The other segments get no interval.
     assert coverage > 0.925
     # With 100 differing rows, the errors are about normal, and an exact interval has 1.96 standard deviations.
     assert np.median(half_widths) < (2.3 if flag_share >= 0.05 else 4) * errors.std()
@@ -147,5 +148,40 @@ def test_intervals_cover_every_metric_if_segments_lack_the_differing_rows(has_ra
     total = GroupedMetrics([rows._replace(groups=0 * groups)].copy, 1, 2)
     metrics = GroupedMetrics([rows].copy, group_count, 2)
     errors = np.diff(metrics.values, axis=0)[0] - np.diff(total.values, axis=0)[0]
-    half_widths = metrics.compute_half_widths(total.estimate_row_effects())
-    assert np.mean(np.abs(errors) <= half_widths, axis=1).min() > 0.925
+    half_widths = metrics.compute_half_widths()
+    assert np.mean((np.abs(errors) <= half_widths)[:, half_widths[0] > 0], axis=1).min() > 0.925
+
+
+@pytest.mark.parametrize(("name", "value", "row_count"), [("x0", 9999.0, 1), ("weight", 100.0, 2000)])
+def test_intervals_of_a_segment_do_not_depend_on_other_segments(tmp_path, name, value, row_count):
+    columns, intervals = build_columns(3000, 3) | {"weight": np.ones(3000), "site": ["a"] * 2000 + ["b"] * 1000}, []
+    for changed in columns, columns | {name: np.where(np.arange(3000) < row_count, value, columns[name])}:
+        path = str(write_columns(tmp_path / f"{len(intervals)}.parquet", changed))
+        _, segment = evaluate_files(MODEL, path, DataSettings(weight="weight"), ["site"], BASELINE).segments
+        intervals.append([item.interval for item in segment.difference.values()])
+    np.testing.assert_allclose(*intervals, atol=1e-3)
+
+
+def test_segment_without_a_differing_row_has_no_interval(tmp_path):
+    flags = np.repeat([0.0, 1.0], [2000, 1000])
+    path = str(write_columns(tmp_path / "rows.parquet", build_columns(3000, 3) | {"flag": flags}))
+    model, baseline = (build_model(feature_names=["x0", "flag"], coefficients=[1.0, value]) for value in (1.0, 0.0))
+    equal, differing = evaluate_files(model, path, DataSettings(), ["flag"], baseline).segments
+    assert [(item.estimate, item.interval) for item in equal.difference.values()] == [(0, None)] * 4
+    assert all(item.interval for item in differing.difference.values())
+
+
+@expect_known_issue("a segment's own rows do not show the rare rows that it lacks")
+def test_intervals_cover_a_difference_in_rare_rows_beside_a_small_one_in_all_rows():
+    generator, group_count = np.random.default_rng(0), 300
+    groups = np.arange(group_count).repeat(2000)
+    baseline = generator.normal(-4, 0.5, len(groups))
+    margins = np.array([baseline + 1e-4 + (generator.random(len(groups)) < 0.0005), baseline])
+    expected = -np.diff((np.logaddexp(0, margins) - expit(margins[0]) * margins).mean(axis=1))
+    labels = (generator.random(len(groups)) < expit(margins[0])).astype(float)
+    rows = GroupedRows(groups, labels, np.ones(len(groups)), margins, np.rint(100 * (margins + 10)).astype(int))
+    metrics = GroupedMetrics([rows].copy, group_count, 2)
+    coverage = np.mean(
+        np.abs(metrics.values[0, 0] - metrics.values[1, 0] - expected) <= metrics.compute_half_widths()[0]
+    )
+    check_expectation(coverage > 0.925, coverage)

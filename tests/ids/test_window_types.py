@@ -33,3 +33,15 @@ def test_type_of_an_older_snapshot_applies_to_the_window(tmp_path, older, newest
     margins = [model.compute_margins(pa.table({"x": [0.0, 0.0], "ad": cells})) for cells in (older, newest)]
     np.testing.assert_array_equal(*margins)
     assert margins[0][1] - margins[0][0] > 0.5
+
+
+@pytest.mark.parametrize("null_type", [pa.bool_(), pa.binary(), pa.binary(16)], ids=str)
+@pytest.mark.parametrize("null_path", ["hour-0/0.parquet", "hour-1/0.parquet", "hour-1/1.parquet"])
+def test_column_of_only_nulls_does_not_change_the_text_ids_of_other_files(tmp_path, null_type, null_path):
+    for path in {"hour-0/0.parquet", "hour-1/0.parquet", null_path}:
+        cells = pa.nulls(400, null_type) if path == null_path else pa.array(["7", "7.0", "007", "a"] * 100)
+        rows = pa.table({"x": np.arange(400.0) % 7, "ad": cells, "label": [0, 0, 1, 1] * 100})
+        write_files((tmp_path / path).parent, {(tmp_path / path).name: encode_table(rows), "_SUCCESS": b""})
+    model = train_model(tmp_path, tmp_path / "hour-1", "--window", 2, "--ids", "ad")
+    margins = model.compute_margins({"x": [0.0] * 3, "ad": ["7", "7.0", "007"]})
+    assert (model.format_version, margins[0] == margins[1] < margins[2]) == (5, True)

@@ -177,3 +177,11 @@ def test_origin_ignores_outliers_that_share_the_bin_of_the_median():
     values = np.concatenate([np.arange(2015, 2027).repeat(2000), 3000 + np.arange(1000), 2.0 ** np.arange(12, 120)])
     origin = choose_origin([values])
     check_expectation(2000 < origin < 2040, origin)
+
+
+@expect_known_issue("the histogram that replaces a distant mean has bins that depend on the constant")
+def test_origin_of_a_heavy_tailed_column_moves_with_a_constant():
+    generator = np.random.default_rng(1)
+    values = generator.normal(size=20_000) + (generator.random(20_000) < 0.02) * generator.normal(500, 20, 20_000)
+    origins = [choose_origin([np.round(64 * values) / 64 + constant]) - constant for constant in (0, 1000, 10**6)]
+    check_expectation(np.ptp(origins) < 1e-6, origins)

@@ -3,6 +3,7 @@
 import io
 import random
 import zlib
+from contextlib import suppress
 from itertools import pairwise
 from unittest.mock import Mock
 
@@ -19,6 +20,7 @@ from detnewton.readers.names import FileFormat
 from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 from detnewton.readers.stores.hadoop_checksums import attach_checksums
 from detnewton.readers.tables import count_rows
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import create_rows, train_model
 
 pytestmark = pytest.mark.usefixtures("isolate_client")
@@ -154,20 +156,44 @@ def test_part_whose_checksums_remain_is_missing(tmp_path, directory):
 
 
 @pytest.mark.parametrize(
-    "names",
-    [
-        [f"part-00003-{JOB}-c000.csv"],
-        ["part-00003.csv", "part-00002.csv"],
-        ["part_10.csv", "part_9.csv"],
-        ["clicks-00000-of-00002.csv", "clicks-00001-of-00002.csv"],
-    ],
+    ("suffix", "absent_content"), [(f"-{JOB}-c000.csv", b""), (".csv", LINES[0])], ids=["empty", "rerun"]
 )
+def test_checksums_of_an_empty_part_or_of_an_unidentified_job_are_ignored(tmp_path, suffix, absent_content):
+    (tmp_path / f"part-r-00000{suffix}").write_bytes(b"".join(LINES))
+    (tmp_path / f".part-r-00001{suffix}.crc").write_bytes(encode_checksums(absent_content))
+    assert len(find_files(str(tmp_path))) == 1
+
+
+@expect_known_issue("the checksums equal those that `rm *` leaves of an earlier job with more parts")
+def test_lost_part_without_a_job_id_is_missing(tmp_path):
+    (tmp_path / "part-r-00000.csv").write_bytes(content := b"".join(LINES))
+    (tmp_path / ".part-r-00001.csv.crc").write_bytes(encode_checksums(content))
+    with suppress(DataUnavailableError):
+        files = find_files(str(tmp_path))
+        check_expectation(len(files) == 2, files)
+
+
+@pytest.mark.parametrize("trailer", ["", " " * 9, "\x1a"])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
-def test_part_that_is_cut_within_its_last_cell_is_refused(count_stored_rows, names, encoding):
-    text = "label,x\n0,1.25\n1,2.75\n"
-    assert count_stored_rows(dict.fromkeys(names, text.encode(encoding))) == 2 * len(names)
+def test_part_that_is_cut_within_its_last_cell_is_refused(count_stored_rows, encoding, trailer):
+    name, text = f"part-00003-{JOB}-c000.csv", "label,x\n0,1.25\n1,2.75\n"
+    assert count_stored_rows({name: (text + trailer).encode(encoding)}) == 2
     with pytest.raises(InputError, match="its last line has no line break"):
-        count_stored_rows({names[0]: text[:-2].encode(encoding)})
+        count_stored_rows({name: text[:-2].encode(encoding)})
+
+
+@expect_known_issue("it equals a complete part that was saved without the last line break")
+@pytest.mark.parametrize("name_format", ["part-0000{}.csv", "clicks-0000{}-of-00002.csv"])
+def test_cut_part_without_a_job_id_is_refused(count_stored_rows, name_format):
+    content = b"label,x\n0,1.25\n1,2.75\n"
+    with suppress(InputError):
+        row_count = count_stored_rows({name_format.format(0): content, name_format.format(1): content[:-9]})
+        check_expectation(row_count == 4, row_count)
+
+
+@pytest.mark.parametrize(("header", "ending"), [(LINES[0], b""), (LINES[0].rstrip(), b"\n")])
+def test_part_with_only_a_header_may_end_unlike_the_others(count_stored_rows, header, ending):
+    assert count_stored_rows({"part-0.csv": header, "part-1.csv": b"".join(LINES).rstrip() + ending}) == 150
 
 
 def test_files_of_a_writer_that_omits_the_last_line_break_are_read(count_stored_rows):

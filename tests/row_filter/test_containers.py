@@ -350,3 +350,16 @@ def test_letters_are_booleans_beside_other_booleans(tmp_path, other_spelling):
 def test_every_container_gives_the_same_model(tmp_path, write_rows):
     rows, where = create_keyed_rows("distant_time"), "key > TIMESTAMP '2027-03-01 00:00:00' OR key IS NULL"
     assert_optimum(train_model(write_rows(tmp_path, rows), where=where), select_rows(rows, where))
+
+
+@pytest.mark.parametrize(("delimiter", "decimal"), [(",", "."), (";", ",")])
+@pytest.mark.parametrize(
+    ("where", "expected_count"),
+    [("key = other", 1), ("key > other", 3), ("key = 9007199254740993", 2), ("key IN (9007199254740992, 1)", 1)],
+)
+def test_csv_decimals_that_share_a_float64_are_compared_exactly(tmp_path, delimiter, decimal, where, expected_count):
+    pairs = ("3.000", "2.000"), ("3.000", "2"), ("2.250", "2.125"), ("2.000", "2")
+    lines = [f"1,{index % 2},900719925474099{key},900719925474099{other}" for index, (key, other) in enumerate(pairs)]
+    text = "\n".join(["x,label,key,other", *lines, ""])
+    (tmp_path / "rows.csv").write_text(text.replace(",", delimiter).replace(".", decimal))
+    assert evaluate_files(MODEL, str(tmp_path), DataSettings(where=where)).row_count == expected_count

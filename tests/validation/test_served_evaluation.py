@@ -6,9 +6,12 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from scipy.special import expit
 
+from detnewton.evaluation.evaluator import evaluate_files
+from detnewton.formats.settings import DataSettings
 from testing.http import send_request
 from testing.metrics import compute_expected_metrics
 from testing.retrains import retrain_hour
+from testing.shards import write_columns
 from testing.waiting import wait_until
 from tests.optimizer.datasets import generate_rows
 from tests.validation.campaign_hours import count_read_bytes, generate_columns, write_hour
@@ -55,6 +58,21 @@ def test_metrics_agree_with_scikit_learn(start_cluster, tmp_path):
         status = retrain_hour(cluster, hour, **settings)
         assert status.state == expected_state, status.reason
         check_evaluation(status, model, columns)
+
+
+@pytest.mark.parametrize("settings", [{}, {"categorical": ["size"]}], ids=["numeric", "categorical"])
+def test_omitted_column_that_a_file_lacks_is_missing_there_as_in_evaluate(start_cluster, tmp_path, settings):
+    for hour, index in np.ndindex(2, 2):
+        generator = np.random.default_rng((hour, index))
+        columns = {"x": generator.normal(size=3000), "size": generator.integers(3, size=3000)}
+        columns["label"] = generator.logistic(size=3000) < columns["x"] + (-2 if index else columns["size"])
+        stored = {name: values for name, values in columns.items() if name != "size" or not index}
+        write_columns(tmp_path / f"data/hour-{hour}/{index}.parquet", stored)
+    cluster = start_cluster(tmp_path / "data", "--workers=1", "--missing=indicator", replica_count=1)
+    assert retrain_hour(cluster, 0, **settings).state == "published"
+    expected = evaluate_files(cluster.client.get_model(), str(tmp_path / "data/hour-1"), DataSettings())
+    actual = retrain_hour(cluster, 1, features=["x"]).served_evaluation
+    assert (actual.log_loss, actual.calibration) == pytest.approx((expected.log_loss, expected.calibration), rel=1e-6)
 
 
 def read_gauges(cluster, replica_name):

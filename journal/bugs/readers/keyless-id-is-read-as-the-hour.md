@@ -14,13 +14,9 @@ derived, and `%0H` declares the hour.
 
 **Cost.** No request is added. A series with a stray directory such as `2027/03/01/24` needs the other spelling of its pattern.
 
-## Ids below 24
+## Ids below 24 (open)
 
-The ids 11 and 12 on two days still passed for hours. A derived pattern is now also refused if the last two days, and a third if there is one, have the same two or more numbers,
-none has a leading zero, and they are not every n-th hour of the day. An outage does not recur like that. The same holds for minutes and seconds.
+The ids 11 and 12 still pass for hours. An attempt refused a derived pattern if two or three days had the same numbers, none had a leading zero, and they did not divide the day evenly.
+It [refused ordinary schedules](padded-hours-are-refused-as-ids.md), and was removed. No fix is possible: the ids 12 and 18 have exactly the names of those hours.
 
-**Tests.** `test_window_does_not_mix_small_ids_without_a_key` and `test_window_of_hours_without_a_key_needs_no_pattern` in `tests/datasets/test_known_issues.py`.
-
-**Cost.** Unpadded business hours without a key need `%0H`. Unless a padded hour is found, up to three more days are listed.
-
-**What remains.** The ids of a single day, ids that differ from day to day, and padded ids have exactly the names of hours with gaps, which a window must accept.
+**Tests.** `test_window_does_not_mix_small_ids_without_a_key` in `tests/datasets/test_known_issues.py` is an expected failure.

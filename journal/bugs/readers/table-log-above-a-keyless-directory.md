@@ -15,12 +15,10 @@ or a window's newest snapshot.
 
 **Cost.** Three or four listings for each ancestor. The time was not measured. Plain files below a table's directory are refused.
 
-## Logs under unknown names
+## Logs under unknown names (open)
 
-A list of the current files in `.catalog`, or in `_catalog` beside `data`, was ignored. A hidden directory whose name ends in a word such as `catalog`, `metadata`, `manifest` or `txn_log`
-is now refused if one of its first 32 small files names a data file. The search covers the input, and its parents up to the first that is no partition or `data`.
+A list of the current files in `.catalog`, or in `_catalog` beside `data`, is ignored. An attempt refused a hidden directory with a name such as `.catalog` or `.metadata` if one of its
+files named a data file. It [refused lineage records](lineage-file-is-taken-for-a-table-log.md), and was removed. A list of some of the files has the bytes of a record of one job's outputs,
+or of a consumer's checkpoint, which must not stop a retrain.
 
-**Test.** `test_file_that_an_unknown_log_has_removed_is_not_read` in `tests/datasets/test_known_issues.py`. **Cost.** Those files are read once. Not measured.
-
-**What remains.** Under any other name, such as `.state`, a list of some of the files has the bytes of a consumer's checkpoint or an editor's recent files, which must not stop a retrain.
-More distant ancestors are searched only for the known logs.
+**Test.** `test_file_that_an_unknown_log_has_removed_is_not_read` in `tests/datasets/test_known_issues.py` is an expected failure.

@@ -18,7 +18,10 @@ _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_
 _TEMPORARY_AFFIXES = re.compile(r"^(\.|_tmp\.)+|\.crc$")
 """Of a checksum file or an unfinished file."""
 _TASK_PREFIX = r"part-(?:[rm]-)?[0-9]{5,}"
-_TASK_FILE_NAME = re.compile(rf"{_TASK_PREFIX}(?P<job_suffix>.*)")
+_TASK_FILE_NAME = re.compile(rf"{_TASK_PREFIX}(?P<job_suffix>.*{SPARK_JOB_ID}.*)")
+"""Only the UUID identifies a job: every MapReduce job has the same names."""
+_EMPTY_CHECKSUM_FILE_BYTES = 8
+"""A `.crc` file of this size has only its header, so its part had 0 bytes."""
 _SPARK_TASK_PREFIX = re.compile(rf"^({_TASK_PREFIX}){SPARK_JOB_ID}")
 """A task's number and its job's UUID. In other writers' names, the UUID may be all that identifies the task."""
 
@@ -111,7 +114,7 @@ def check_orphaned_checksums(checksum_files: Iterable[DataFile], files: Iterable
     """
     matches = (_TASK_FILE_NAME.fullmatch(file.path.rpartition("/")[2]) for file in files)
     job_suffixes = {match["job_suffix"] for match in matches if match}
-    for file in checksum_files:
+    for file in (file for file in checksum_files if file.size > _EMPTY_CHECKSUM_FILE_BYTES):
         name = file.path.rpartition("/")[2][1:].removesuffix(".crc")
         if (match := _TASK_FILE_NAME.fullmatch(name)) and match["job_suffix"] in job_suffixes:
             raise FileNotFoundError(

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.errors import InputError
-from detnewton.readers.errors import DataUnavailableError, translate_read_errors
+from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.names import SUCCESS_MARKER, FileFormat, is_auxiliary, is_part_name, parse_file_name
 from detnewton.readers.stores.data_file import DataFile, Directory
 
@@ -66,16 +66,6 @@ def check_file_list(file_list: FileList, scope: str, files: Mapping[str, DataFil
             f"make the files match the list, or {'delete' if file_list.is_exhaustive else 'empty'} the list "
             "if it is outdated"
         )
-
-
-def has_data_paths(file: DataFile) -> bool:
-    """Return whether `file` names any data file. A forbidden or invalid one names none. An outage is raised."""
-    try:
-        return bool(_read_paths(file))
-    except (InputError, DataUnavailableError) as error:
-        if isinstance(error, InputError) or isinstance(error.__cause__, FileNotFoundError | PermissionError):
-            return False
-        raise
 
 
 def _lacks_row_groups(file: DataFile) -> bool:

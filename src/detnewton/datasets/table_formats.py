@@ -9,11 +9,10 @@ import posixpath
 import re
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
-from itertools import islice
 
 import msgspec
 
-from detnewton.datasets.file_lists import check_file_list, find_file_lists, has_data_paths
+from detnewton.datasets.file_lists import check_file_list, find_file_lists
 from detnewton.errors import InputError
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.readers.errors import translate_read_errors
@@ -37,13 +36,6 @@ _ICEBERG_VERSION = re.compile(r"(v\d+|\d+-[0-9a-f-]+)(\.gz)?\.metadata\.json(\.g
 _METADATA_DIRECTORY = re.compile(
     r"metadata|manifests?|_(.*[-_.])?(metadata|manifests?|log|versions|transactions|commits|snapshots)", re.IGNORECASE
 )
-_CATALOG_DIRECTORY = re.compile(
-    r"[._](.*[-_.])?(metadata|manifests?|catalog|(txn|commit|table)[-_]?log|versions|transactions|commits|timeline)",
-    re.IGNORECASE,
-)
-"""Other programs use such names too, so only the content shows a table's log."""
-_MAX_CATALOG_FILE_COUNT = 32
-_MAX_CATALOG_FILE_BYTES = 2**24
 _TABLE_SUBDIRECTORY = re.compile(r".*=.*|bucket-\d+|data")
 _DUCKLAKE_FILE = re.compile(r"ducklake-[0-9a-f-]{36}(-delete)?\.parquet")
 """DuckLake's log is in a database, as Hive's is, so only names show it."""
@@ -92,22 +84,6 @@ def check_metadata_directories(list_directory: Callable[[str], Directory], path:
             is_log_file = is_hidden(name) or (re.search(r"(^v?|-)\d", file_name) and not file_name.endswith(".json"))
             if file.format is FileFormat.UNKNOWN and is_log_file:
                 raise describe_metadata(f"{path}/{name}")
-    for name in (name for name, file in directory.items() if file is None and _CATALOG_DIRECTORY.fullmatch(name)):
-        files = islice(_iterate_small_files(list_directory, f"{path}/{name}"), _MAX_CATALOG_FILE_COUNT)
-        if any(map(has_data_paths, files)):
-            raise InputError(
-                f"{path}/{name} names data files, so it may be the log of a table whose other files hold removed or "
-                "uncommitted rows: export the current rows to plain Parquet files or, if it is no such log, rename it "
-                f"to '.{name[1:]}.ignored'"
-            )
-
-
-def _iterate_small_files(list_directory: Callable[[str], Directory], path: str) -> Iterator[DataFile]:
-    for name, file in list_if_readable(list_directory, path).items():
-        if file is None:
-            yield from _iterate_small_files(list_directory, f"{path}/{name}")
-        elif file.size <= _MAX_CATALOG_FILE_BYTES:
-            yield file
 
 
 def describe_metadata(path: str) -> InputError:

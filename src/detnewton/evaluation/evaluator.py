@@ -75,15 +75,13 @@ def evaluate_files(
         )
         if segment_columns or baseline:
             rows.assign_bins(histograms)
-        row_effects = None
         if baseline:
-            difference, row_effects = compare_all_rows(rows)
-            report = replace(report, baseline=compute_metrics(statistics[1]), difference=difference)
+            report = replace(report, baseline=compute_metrics(statistics[1]), difference=compare_all_rows(rows))
         if segment_columns:
             indices, values = segment_index.merge_segments()
             if len(values) < len(indices):
                 rows.renumber_segments(indices)
-            report = replace(report, segments=evaluate_segments(rows, values, row_effects))
+            report = replace(report, segments=evaluate_segments(rows, values))
     return report
 
 

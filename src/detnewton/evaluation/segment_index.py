@@ -1,6 +1,5 @@
 """Numbers the segments of `evaluate --by`: the distinct combinations of the values of some columns."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
@@ -11,15 +10,14 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.errors import InputError, format_names
-from detnewton.model.categories import escape_padding, find_integer_suffix, find_representatives, format_cell
+from detnewton.model.categories import escape_padding, find_representatives, format_cell
 from detnewton.model.cell_text import fold_name
 from detnewton.model.encoder import restore_float_type
-from detnewton.model.encoding import EXACT_CATEGORY_TYPES, CategoryType, Encoding, list_id_columns
+from detnewton.model.encoding import CategoryType, Encoding, list_id_columns
 from detnewton.model.id_types import IdType
 from detnewton.model.ids.arrow_cells import choose_id_type
 from detnewton.model.ids.identities import IDENTITY_RULES
 from detnewton.readers import cells
-from detnewton.readers.file_context import TEXT_TYPES
 from detnewton.readers.segment_columns import format_segment_value
 from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
@@ -39,13 +37,8 @@ class SegmentIndex:
         self._segment_indices: dict[tuple[int, ...], int] = {}
         self._codes_by_text: dict[str, int] = {}
         self._codes_by_cell: dict[bytes | str | int, int] = {}
-        self._suffixes: dict[str, set[str | None]] = defaultdict(set)
-        """By column: the results of `find_integer_suffix` in the current file."""
-        self._exact_names: set[str] = set()
 
     def check_columns(self, table: TableFile) -> None:
-        """Call it before the spans of each file."""
-        self._suffixes.clear()
         for name in map(table.resolve_name, self.column_names):
             if name in table.struct_types:
                 example = f"{name}.{table.struct_types[name].names[0]}"
@@ -81,12 +74,8 @@ class SegmentIndex:
             id_type = self._id_types.get(key := fold_name(name))
             default_type = _CATEGORY_TYPES.get(id_type, CategoryType.TEXT) if id_type else None
             category_type = self._category_types.get(key) or default_type
-            if not category_type and name in self._exact_names:
-                category_type = CategoryType.EXACT_TEXT
-            rule = CategoryType.EXACT_TEXT if category_type in EXACT_CATEGORY_TYPES else CategoryType.TEXT
-            identities = {code: format_segment_value(texts[code], rule) for code in set(codes)}
-            representatives = find_representatives(set(identities.values()), category_type)
-            columns.append([representatives[identities[code]] or None for code in codes])
+            representatives = find_representatives({texts[code] for code in codes}, category_type)
+            columns.append([representatives[texts[code]] or None for code in codes])
         merged: dict[tuple[str | None, ...], int] = {}
         indices = np.array([merged.setdefault(values, len(merged)) for values in zip(*columns, strict=True)])
         return indices, [dict(zip(self.column_names, values, strict=True)) for values in merged]
@@ -103,13 +92,7 @@ class SegmentIndex:
                 values = (escape_padding(format_cell(value)) if type(value) is bytes else value for value in values)
             is_used = np.bincount(indices) > 0
             codes = np.zeros(len(is_used), np.int64)
-            used_cells = list(compress(restore_float_type(values, stored), is_used.tolist()))
-            codes[is_used] = list(map(self._find_code, used_cells))
-            if cells.get_value_type(stored) in TEXT_TYPES:
-                delimiter = part.get_context().text_format.delimiter
-                self._suffixes[name].update(find_integer_suffix(format_cell(cell), delimiter) for cell in used_cells)
-                if len(self._suffixes[name] - {None}) > 1:
-                    self._exact_names.add(name)
+            codes[is_used] = list(map(self._find_code, compress(restore_float_type(values, stored), is_used.tolist())))
             parts.append(codes[indices])
         return span.take_selected(np.concatenate(parts))
 
@@ -121,7 +104,7 @@ class SegmentIndex:
     def _find_code(self, cell: Any) -> int:
         is_cacheable = type(cell) in (bytes, str, int)  # Equal cells of other types may have different texts.
         if (code := self._codes_by_cell.get(cell) if is_cacheable else None) is None:
-            text = format_segment_value(cell, CategoryType.EXACT_TEXT)
+            text = format_segment_value(cell)
             code = self._codes_by_text.setdefault(text, len(self._codes_by_text))
             if is_cacheable:
                 self._codes_by_cell[cell] = code

@@ -19,7 +19,7 @@ class MetricDifference(msgspec.Struct, frozen=True):
 
     estimate: float
     interval: tuple[float, float] | None
-    """Has the confidence `CONFIDENCE_LEVEL`. None if a class has too few rows."""
+    """Has the confidence `CONFIDENCE_LEVEL`. None if a class has too few rows, or a segment has no differing row."""
 
 
 class EvaluationReport(Evaluation, frozen=True, kw_only=True):
@@ -34,23 +34,19 @@ class EvaluationReport(Evaluation, frozen=True, kw_only=True):
     """Those with a positive sample weight, by descending row count."""
 
 
-def compare_all_rows(rows: ScoredRows) -> tuple[dict[str, MetricDifference | None], np.ndarray]:
-    """Return the differences, and `GroupedMetrics.estimate_row_effects`."""
+def compare_all_rows(rows: ScoredRows) -> dict[str, MetricDifference | None]:
     metrics = GroupedMetrics(partial(_read_groups, rows, None), 1, rows.model_count)
-    row_effects = metrics.estimate_row_effects()
-    return next(_build_differences(metrics, row_effects)), row_effects
+    return next(_build_differences(metrics, is_segment=False))
 
 
-def evaluate_segments(
-    rows: ScoredRows, values: list[dict[str, str | None]], row_effects: np.ndarray | None
-) -> list[EvaluationReport]:
-    """`values` has an item for each segment index. `row_effects` is from `compare_all_rows`, if it has run."""
+def evaluate_segments(rows: ScoredRows, values: list[dict[str, str | None]]) -> list[EvaluationReport]:
+    """`values` has an item for each segment index."""
     row_counts, reports = np.zeros(len(values), np.int64), []
     for block in rows.read_blocks():
         row_counts += np.bincount(block["segment"], minlength=len(values))
     for batch in _divide_segments(row_counts):
         metrics = GroupedMetrics(partial(_read_groups, rows, batch), len(batch), rows.model_count)
-        differences = None if row_effects is None else list(_build_differences(metrics, row_effects))
+        differences = list(_build_differences(metrics, is_segment=True)) if rows.model_count > 1 else None
         for index, (model, *baseline) in enumerate(metrics.values.transpose(2, 0, 1).tolist()):
             if not math.isnan(click_rate := metrics.click_rates.item(index)):
                 report = EvaluationReport(
@@ -90,10 +86,10 @@ def _build_metrics(values: list[float]) -> Metrics:
     return Metrics(log_loss=values[0], normalized_entropy=entropy, calibration=calibration, auc=auc)
 
 
-def _build_differences(
-    metrics: GroupedMetrics, row_effects: np.ndarray
-) -> Iterator[dict[str, MetricDifference | None]]:
-    estimates, half_widths = metrics.values[0] - metrics.values[1], metrics.compute_half_widths(row_effects)
+def _build_differences(metrics: GroupedMetrics, *, is_segment: bool) -> Iterator[dict[str, MetricDifference | None]]:
+    estimates, half_widths = metrics.values[0] - metrics.values[1], metrics.compute_half_widths()
+    if is_segment:  # It may by chance lack the rare rows on which the models differ, and their effect is unknown.
+        half_widths[:, half_widths[0] == 0] = np.nan
     for group in zip(estimates.T.tolist(), half_widths.T.tolist(), strict=True):
         yield dict(zip(Metrics.__struct_fields__, map(_build_difference, *group), strict=True))
 

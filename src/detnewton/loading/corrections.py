@@ -17,7 +17,7 @@ from detnewton.model.ids.table import IdTable
 from detnewton.numerics.ids.hashing import COMPILED_HASHER
 from detnewton.objective.corrections import ColumnTerm, Correction, IdTerm
 from detnewton.readers import cells
-from detnewton.readers.columns import check_columns, check_id_columns
+from detnewton.readers.columns import check_columns, check_id_columns, match_columns
 from detnewton.readers.encoded_columns import read_category_offsets
 from detnewton.readers.errors import translate_read_errors
 from detnewton.readers.id_columns import read_id_parts
@@ -25,8 +25,12 @@ from detnewton.readers.table_file import RowSpan, TableFile
 
 
 def select_readable_corrections(table: TableFile, corrections: Sequence[Correction]) -> tuple[Correction, ...]:
+    """A column that `table` lacks is missing in each row, as in `evaluate`, so its correction becomes a constant."""
     selected = []
     for correction in corrections:
+        if correction.terms and not match_columns(table, correction.column_names):
+            selected.append(Correction((), correction.mean - sum(map(_compute_missing_margin, correction.terms))))
+            continue
         with suppress(InputError):
             if correction.id_term:
                 check_id_columns(table, correction.id_term.field.columns)
@@ -34,6 +38,12 @@ def select_readable_corrections(table: TableFile, corrections: Sequence[Correcti
                 check_columns(table, correction.column_names, parses_text=True)
             selected.append(correction)
     return tuple(selected)
+
+
+def _compute_missing_margin(term: ColumnTerm) -> float:
+    if term.column.categories is None:
+        return term.coefficients[1]
+    return term.coefficients[CategoryEncoder(term.column, term.matches_values).find_offset(None)]
 
 
 @np.errstate(invalid="ignore", over="ignore")

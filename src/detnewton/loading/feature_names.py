@@ -1,8 +1,9 @@
 """A snapshot's feature names, which the leader and the workers find in the same way."""
 
 import heapq
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import suppress
 from typing import TypeVar
 
 from detnewton.datasets.snapshots import DataFile
@@ -10,12 +11,16 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.split_reader import FileColumns, read_feature_names
+from detnewton.model.cell_text import fold_name
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.column_patterns import merge_columns
-from detnewton.readers.errors import DataUnavailableError
+from detnewton.objective.id_fields import TYPE_PRECEDENCE
+from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.repeated_reads import MAX_READ_COUNT
+from detnewton.readers.table_file import read_column_parts
+from detnewton.readers.tables import open_table
 
 File = TypeVar("File")
 
@@ -90,13 +95,41 @@ def find_feature_names(
     return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names), id_columns
 
 
-def add_older_id_columns(
-    id_columns: list[StoredIdColumn], files: Sequence[DataFile], settings: DataSettings
+def merge_id_columns(
+    id_columns: list[StoredIdColumn], files: Sequence[DataFile], older_files: Sequence[DataFile], settings: DataSettings
 ) -> list[StoredIdColumn]:
-    """Add the `stored_id_columns` of `files`, one of each older snapshot. Loading reports an unreadable one."""
-    results = _read_schemas(files, settings, _MERGED_SCHEMA_COUNT) if id_columns else ()
-    older = (column for item in results if isinstance(item, FileColumns) for column in item.stored_id_columns)
-    return list(dict.fromkeys([*id_columns, *older]))
+    """Add the `stored_id_columns` of `older_files`, one of each older snapshot. Loading reports an unreadable one.
+
+    `id_columns` are from `find_feature_names` of `files`. A writer chooses any type for a column of only nulls, so
+    such a column does not override the type of the others.
+    """
+    declarations = _find_id_declarations(older_files, settings) if id_columns else {}
+    columns = list(dict.fromkeys([*id_columns, *declarations]))
+    types = {(fold_name(column.name), column.id_type) for column in columns}
+    type_counts = Counter(name for name, _ in types)
+    overriding = [item for item in columns if item.id_type in TYPE_PRECEDENCE and type_counts[fold_name(item.name)] > 1]
+    newest = _find_id_declarations(files[:_MERGED_SCHEMA_COUNT], settings) if overriding else {}
+    for column in overriding:
+        declaring_files = [*newest.get(column, ()), *declarations.get(column, ())]
+        if declaring_files and all(_has_only_nulls(file, column.name, settings) for file in declaring_files):
+            columns.remove(column)
+    return columns
+
+
+def _find_id_declarations(files: Sequence[DataFile], settings: DataSettings) -> dict[StoredIdColumn, list[DataFile]]:
+    declarations = defaultdict(list)
+    for file, result in zip(files, _read_schemas(files, settings, _MERGED_SCHEMA_COUNT), strict=True):
+        for column in result.stored_id_columns if isinstance(result, FileColumns) and result.has_rows else ():
+            declarations[column].append(file)
+    return declarations
+
+
+def _has_only_nulls(file: DataFile, name: str, settings: DataSettings) -> bool:
+    """Return False for an unreadable file, which loading reports."""
+    with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
+        spans = open_table(file, settings).read_spans([name])
+        return all(cells.null_count == len(cells) for span in spans for *_, cells in read_column_parts(span, [name]))
+    return False
 
 
 def _read_schemas(

@@ -2,7 +2,7 @@
 
 import math
 import posixpath
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -16,7 +16,7 @@ from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
-from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, find_integer_suffix, format_cell
+from detnewton.model.categories import CAST_ADVICE, InexactCategoryError, format_cell
 from detnewton.model.cell_text import MISSING_CATEGORY
 from detnewton.model.encoder import restore_float_type
 from detnewton.objective.buckets import SampleSum
@@ -26,7 +26,6 @@ from detnewton.objective.profile import (
     MAX_CATEGORY_LENGTH,
     MAX_PROFILED_CATEGORY_COUNT,
     SplitProfile,
-    SuffixCount,
     truncate_counts,
 )
 from detnewton.readers import cells
@@ -40,7 +39,6 @@ from detnewton.readers.columns import (
     select_features,
 )
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.file_context import TEXT_TYPES
 from detnewton.readers.row_ranges import read_split_spans
 from detnewton.readers.selection import select_span
 from detnewton.readers.table_file import BATCH_ROW_COUNT, MAX_SPAN_BYTES, RowSpan, TableFile, read_column_parts
@@ -75,7 +73,6 @@ def profile_split(
         if name in stored_names and name not in counts and (settings.missing or name in bucket_names)
     ]
     role_names = [] if settings.weight is None else [settings.weight]
-    suffix_counts: dict[str, Counter[str]] = defaultdict(Counter)
     binary_columns = set()
     sketches, sample_sum = SketchSum(), SampleSum()
     missing_columns, row_count, weight_sums, has_selected_rows = set(), 0, [], False
@@ -115,15 +112,9 @@ def profile_split(
                     missing_columns.add(name)
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
-                is_text, delimiter = (
-                    cells.get_value_type(column) in TEXT_TYPES,
-                    part.get_context().text_format.delimiter,
-                )
                 if cells.is_binary_column(column, part):
                     binary_columns.add(name)
                 for category, count in _count_categories(column, name, part):
-                    if is_text and (suffix := find_integer_suffix(category, delimiter)) is not None:
-                        suffix_counts[name][suffix] += count
                     if category == MISSING_CATEGORY:
                         missing_columns.add(name)
                     else:
@@ -138,7 +129,6 @@ def profile_split(
     if settings.missing and row_count:
         with suppress(InputError):  # Loading refuses the file.
             extra_columns = set(select_features(table, narrow_settings(table, settings)[0])).difference(column_names)
-    is_whole_file = split.part_count == 1 and table.path == file.path
     kept_counts = {name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in counts.items()}
     return SplitProfile(
         size=SplitSize(row_count, math.fsum(weight_sums) if role_names else float(row_count)),
@@ -147,12 +137,6 @@ def profile_split(
         sketches=sketches.merge_columns(),
         histograms=sketches.histograms.merge_columns(),
         samples=sample_sum.samples,
-        suffix_counts=[
-            SuffixCount(name, table.path, suffix, count)
-            for name, item in suffix_counts.items()
-            for suffix, count in item.items()
-            if len(item) > 1 or not is_whole_file
-        ],
         binary_columns=sorted(binary_columns),
         extra_columns=sorted(extra_columns),
     )

@@ -36,8 +36,8 @@ TYPED_FORMAT_VERSION = 4
 ID_FORMAT_VERSION = 5
 """Of a model with `Encoding.id_fields`, which a version 4 reader ignores."""
 TYPED_ID_FORMAT_VERSION = 6
-"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys, or with one of
-`EXACT_CATEGORY_TYPES`."""
+"""Of a model with an `IdColumn.key_type`, for which a version 5 reader would compute other keys, or with
+`CategoryType.BINARY`."""
 
 
 class _FormatHeader(msgspec.Struct):

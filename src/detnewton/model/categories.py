@@ -22,7 +22,6 @@ CAST_ADVICE = "cast the column to integers or to text, in training and in scorin
 _WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0+")
 """pandas writes the integers of a column with nulls in this form, so it is an integer in a text column too."""
 _INTEGER = re.compile(r"(?:\+|(-))?([0-9]+)(?:\.0+|,00?)?")
-_SUFFIXED_INTEGER = re.compile(r"(?:0|-?[1-9][0-9]*)(\.0+|,00?|)")
 _SCIENTIFIC_NUMBER = re.compile(r"[+-]?[0-9]+(?:[.,][0-9]+[eE][+-]?|[eE][+-])[0-9]{1,3}")
 """Without a fraction or a signed exponent, 12e45 is a hexadecimal hash."""
 EXACT_INTEGER_LIMITS = {np.float16: 2**11, np.float32: 2**24, np.float64: 2**53}
@@ -67,8 +66,8 @@ def canonicalize_category(spelling: str, category_type: CategoryType) -> str:
     if category_type is CategoryType.BINARY:
         return spelling
     text = unicodedata.normalize("NFC", spelling.strip(PADDING_CHARACTERS))
-    if category_type in (CategoryType.TEXT, CategoryType.EXACT_TEXT):
-        if (match := _WIDENED_INTEGER.fullmatch(text)) and (category_type is CategoryType.TEXT or text.endswith(".0")):
+    if category_type is CategoryType.TEXT:
+        if match := _WIDENED_INTEGER.fullmatch(text):
             return match[1]
         return MISSING_CATEGORY if text in NULL_MARKERS else text.lower() if text.lower() in _BOOLEAN_LITERALS else text
     if match := _INTEGER.fullmatch(text):
@@ -110,22 +109,9 @@ def resolve_category_type(spellings: Collection[str]) -> CategoryType:
     return CategoryType.INTEGER if all(map(_INTEGER.fullmatch, identities)) else CategoryType.TEXT
 
 
-def find_integer_suffix(spelling: str, delimiter: str = ",") -> str | None:
-    """Return the separator and the zeros after an integer's own digits, or None if `spelling` has another form.
-
-    A writer of numbers gives a file's column one suffix. That of pandas counts as none, because it depends on the nulls
-    of each appended frame: `.0`, or `,0` in a CSV file whose `delimiter` allows decimal commas.
-    """
-    if not (match := _SUFFIXED_INTEGER.fullmatch(spelling.strip(PADDING_CHARACTERS))):
-        return None
-    return "" if match[1] == ".0" or (match[1] == ",0" and delimiter != ",") else match[1]
-
-
-def has_significant_padding(spellings: Collection[str]) -> bool:
-    """Return whether a binary column's distinct `spellings` are bytes, and not text that a writer has padded."""
-    texts = {MISSING_CATEGORY, *spellings}
-    is_distinct = len({text.strip(PADDING_CHARACTERS) for text in texts}) == len(texts)
-    return not is_distinct or any(_CONTROL_CHARACTER.search(text) for text in texts)
+def has_control_character(spelling: str) -> bool:
+    """Return whether a cell of a binary column cannot be text. Fixed-width text may end in NUL bytes."""
+    return _CONTROL_CHARACTER.search(spelling.rstrip(PADDING_CHARACTERS)) is not None
 
 
 def escape_padding(spelling: str) -> str:

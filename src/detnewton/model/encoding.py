@@ -28,14 +28,8 @@ class CategoryType(enum.StrEnum):
     TEXT = enum.auto()
     INTEGER = enum.auto()
     BOOLEAN = enum.auto()
-    EXACT_TEXT = enum.auto()
-    """`TEXT` in which 1.000 is not 1."""
     BINARY = enum.auto()
-    """Padding bytes count too."""
-
-
-EXACT_CATEGORY_TYPES = CategoryType.EXACT_TEXT, CategoryType.BINARY
-"""Release 0.5.0 cannot decode them."""
+    """Padding bytes count. Release 0.5.0 cannot decode this type."""
 
 
 class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -126,7 +120,7 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     def has_typed_keys(self) -> bool:
         """Whether release 0.5.0 would give a cell another id or category."""
         has_typed_ids = any(column.key_type for column in list_id_columns(self.id_fields or ()))
-        return has_typed_ids or any(column.category_type in EXACT_CATEGORY_TYPES for column in self.columns)
+        return has_typed_ids or any(column.category_type is CategoryType.BINARY for column in self.columns)
 
     def list_id_field_names(self) -> list[str]:
         return [field.name for field in self.id_fields or ()]

@@ -10,8 +10,6 @@ class IdType(enum.StrEnum):
 
     TEXT = enum.auto()
     """As in a text category."""
-    EXACT_TEXT = enum.auto()
-    """As in a category of that type."""
     NUMBER = enum.auto()
     """As in a boolean category: 1, +1, 01, true and yes are one id."""
     INTEGER = enum.auto()

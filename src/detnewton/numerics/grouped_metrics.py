@@ -5,9 +5,7 @@ metrics have the log-loss, the normalized entropy, the calibration and the AUC. 
 journal/decisions/segment-evaluation.md.
 """
 
-import math
 from collections.abc import Callable, Iterable
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -18,8 +16,6 @@ from detnewton.numerics.metrics import compute_row_scores, split_by_class, sum_b
 CONFIDENCE_LEVEL = 0.95
 MIN_CLASS_ROW_COUNT = 10
 """An interval needs this effective number of rows with clicks, and of rows with non-clicks."""
-_MAX_UNOBSERVED_ROW_COUNT = -math.log(1 - CONFIDENCE_LEVEL)
-"""The upper confidence limit of the expected count of a kind of row, of which a group has none."""
 MAX_GROUPED_BIN_COUNT = 4 * MAX_BIN_COUNT
 """The limit on the distinct pairs of a group and a bin."""
 
@@ -46,11 +42,7 @@ class GroupedMetrics:
         self._read_blocks, self._group_count = read_blocks, group_count
         self._histograms = [MarginHistogram(MAX_GROUPED_BIN_COUNT) for _ in range(model_count)]
         self._class_weights, sums = np.zeros((2, group_count)), np.zeros((model_count, 2, group_count))
-        self._label_counts = np.zeros((3, group_count))
-        """Of the rows with non-clicks, of those with clicks, and the sum of the labels that are rates."""
         for rows in read_blocks():
-            has_class = split_by_class(rows.labels, rows.weights) > 0
-            self._label_counts += self._sum_groups(rows.groups, [*has_class, rows.labels % 1])
             self._class_weights += sum_by_class(rows.groups, rows.labels, rows.weights, group_count).reshape(2, -1)
             for index, histogram in enumerate(self._histograms):
                 scores = compute_row_scores(rows.margins[index], rows.labels)
@@ -83,53 +75,30 @@ class GroupedMetrics:
         return placements[::-1], np.where(self._class_weights.all(axis=0), aucs.clip(0, 1), np.nan)
 
     @np.errstate(divide="ignore", invalid="ignore")
-    def compute_half_widths(self, row_effects: np.ndarray | None = None) -> np.ndarray:
-        """Return those (4, group_count) of the intervals around `values[0] - values[1]`, or NaN for too few rows.
-
-        A group may by chance lack the rare rows on which the models differ, so its interval allows for a few of them.
-        `row_effects` is `estimate_row_effects` of all the data, by default of these groups.
-        """
+    def compute_half_widths(self) -> np.ndarray:
+        """Return those (4, group_count) of the intervals around `values[0] - values[1]`, or NaN for too few rows."""
         from scipy.special import ndtri, stdtrit
 
-        variances, fourth_moments, expected_variances, _, squared_shares = np.split(self._moments, [4, 8, 12, 16])
+        sums, expected_squares = np.zeros((13, self._group_count)), np.zeros((2, 4, self._group_count))
+        for rows in self._read_blocks():
+            class_shares = split_by_class(rows.labels, rows.weights) / self._class_weights.take(rows.groups, axis=1)
+            squares = self._compute_influences(rows, class_shares) ** 2
+            sums += self._sum_groups(
+                rows.groups, [*squares, *squares**2, *class_shares**2, *(class_shares > 0), rows.labels % 1]
+            )
+            expected_squares += [self._sum_expected_squares(rows, label) for label in (0, 1)]
+        variances, fourth_moments, class_row_counts = sums[:4], sums[4:8], 1 / sums[8:10].max(axis=0)
         # Satterthwaite's degrees of freedom, which are few if few rows dominate the variance.
         degrees = np.where(fourth_moments > 0, 2 * variances**2 / fourth_moments, 1)
         half_widths = stdtrit(degrees, (1 + CONFIDENCE_LEVEL) / 2) * np.sqrt(variances)
         # If the models differ in few rows, the labels that dominate the variance may be absent from those rows.
+        mean_weights, has_rates = self._class_weights / sums[10:12], sums[12] > 0
+        expected_variances = np.where(has_rates, 0, (expected_squares * mean_weights[:, None]).sum(axis=0))
         half_widths = np.maximum(half_widths, ndtri((1 + CONFIDENCE_LEVEL) / 2) * np.sqrt(expected_variances))
-        row_effects = self.estimate_row_effects() if row_effects is None else row_effects
-        half_widths = np.maximum(half_widths, _MAX_UNOBSERVED_ROW_COUNT * row_effects[:, None] / self._denominators)
-        return np.where((1 / squared_shares.max(axis=0)).round(6) >= MIN_CLASS_ROW_COUNT, half_widths, np.nan)
+        return np.where(class_row_counts.round(6) >= MIN_CLASS_ROW_COUNT, half_widths, np.nan)
 
-    @np.errstate(divide="ignore", invalid="ignore")
-    def estimate_row_effects(self) -> np.ndarray:
-        """Return, for each metric, how far one of the rows that dominate the variance moves its numerator."""
-        variances, squared_variances = self._moments[8:12], self._moments[12:16]
-        totals = np.nansum([squared_variances * self._denominators**4, variances * self._denominators**2], axis=2)
-        return np.asarray(np.sqrt(np.nan_to_num(totals[0] / totals[1])))
-
-    @property
-    def _denominators(self) -> np.ndarray:
-        """For each metric and group, the sum of weights to which a row's influence is inversely proportional."""
-        sums, class_weights = self._weight_sums, self._class_weights
-        return np.array([sums, sums * self._entropies, class_weights[1], class_weights.min(axis=0)])
-
-    @cached_property
-    def _moments(self) -> np.ndarray:
-        """By group, the sums of the squared influences, of their squares, of their expectations and of the squares of
-        those, with 4 rows each, and of each class's squared shares. With rates, the expectation is the observed value.
-        """
-        sums, has_rates = np.zeros((18, self._group_count)), self._label_counts[2] > 0
-        for rows in self._read_blocks():
-            class_shares = split_by_class(rows.labels, rows.weights) / self._class_weights.take(rows.groups, axis=1)
-            squares = self._compute_influences(rows, class_shares) ** 2
-            expected = self._compute_expected_squares(rows, 0) + self._compute_expected_squares(rows, 1)
-            expected = np.where(has_rates[rows.groups], squares, expected)
-            sums += self._sum_groups(rows.groups, [*squares, *squares**2, *expected, *expected**2, *class_shares**2])
-        return sums
-
-    def _compute_expected_squares(self, rows: GroupedRows, label: int) -> np.ndarray:
-        """Return (4, row_count): what each row is expected to add to the variance with `label`, at its mean weight.
+    def _sum_expected_squares(self, rows: GroupedRows, label: int) -> np.ndarray:
+        """Return (4, group_count): what rows with `label` are expected to add to the variance, per unit of weight.
 
         The click probability is the mean of both models', scaled to the group's click rate.
         """
@@ -138,8 +107,7 @@ class GroupedMetrics:
         squares = self._compute_influences(rows._replace(labels=labels, weights=weights), class_shares) ** 2
         predicted = compute_row_scores(rows.margins, labels)[1].sum(axis=0)
         probabilities = np.nan_to_num(predicted / self.values[:, 2].sum(axis=0)[rows.groups]).clip(0, 1)
-        mean_weights = (self._class_weights[label] / self._label_counts[label])[rows.groups]
-        return np.asarray(squares * rows.weights * mean_weights * (probabilities if label else 1 - probabilities))
+        return self._sum_groups(rows.groups, squares * rows.weights * (probabilities if label else 1 - probabilities))
 
     def _compute_influences(self, rows: GroupedRows, class_shares: np.ndarray) -> np.ndarray:
         """Return the derivatives (4, row_count) of the differences by the logarithm of each row's weight."""

@@ -35,11 +35,12 @@ class Correction(msgspec.Struct, frozen=True, array_like=True):
     mean: float = 0.0
     """Of the term on the training rows. The intercept of `RoundTask.current_point` includes it."""
     id_term: IdTerm | None = None
-    """If set, `terms` is empty."""
+    """If set, `terms` is empty. With neither, the correction is constant."""
 
     @property
     def column_names(self) -> list[str]:
-        return [column.name for column in (self.id_term.field.columns if self.id_term else [self.terms[0].column])]
+        columns = self.id_term.field.columns if self.id_term else [term.column for term in self.terms[:1]]
+        return [column.name for column in columns]
 
 
 def list_id_digests(corrections: Iterable[Correction]) -> list[str]:

@@ -16,13 +16,9 @@ from detnewton.objective.column_patterns import match_patterns
 
 _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
-_TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
+TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
 """If files differ. Each of these types also reads the text that another file has for the same id."""
-_ID_TYPES = {
-    CategoryType.TEXT: IdType.TEXT,
-    CategoryType.EXACT_TEXT: IdType.EXACT_TEXT,
-    CategoryType.BINARY: IdType.BINARY,
-}
+_ID_TYPES = {CategoryType.TEXT: IdType.TEXT, CategoryType.BINARY: IdType.BINARY}
 
 
 def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[list[str], tuple[IdField, ...]]:
@@ -76,7 +72,7 @@ def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColum
         stored = [item for item in stored if item.name == column.name] or stored
         types = {item.id_type for item in stored}
         if (feature := features.get(column.name)) is None:
-            id_type = next((item for item in _TYPE_PRECEDENCE if item in types), IdType.TEXT)
+            id_type = next((item for item in TYPE_PRECEDENCE if item in types), IdType.TEXT)
         elif feature.category_type is CategoryType.TEXT and IdType.BINARY in types:
             return column  # A category's bytes are text, and never a UUID.
         elif feature.category_type in _ID_TYPES:

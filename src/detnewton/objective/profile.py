@@ -7,7 +7,6 @@ import heapq
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
-from typing import NamedTuple
 
 import msgspec
 
@@ -18,7 +17,7 @@ from detnewton.formats.splits import SplitSize, sum_sizes
 from detnewton.model.categories import (
     InexactCategoryError,
     canonicalize_category,
-    has_significant_padding,
+    has_control_character,
     resolve_category_type,
 )
 from detnewton.model.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY, is_missing_number
@@ -34,15 +33,6 @@ MAX_PROFILED_CATEGORY_COUNT = 2 * MAX_FEATURE_COUNT
 """For each column of one split."""
 
 
-class SuffixCount(NamedTuple):
-    """The cells of a categorical column that a file stores as text, with one result of `find_integer_suffix`."""
-
-    column_name: str
-    path: str
-    suffix: str
-    row_count: int
-
-
 class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     size: SplitSize
     category_counts: dict[str, dict[str, int]]
@@ -55,8 +45,6 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """Of the columns of `sketches`. Workers of release 0.5.0 omit them."""
     samples: dict[str, bytes] = {}
     """By column of the setting `bucket`."""
-    suffix_counts: list[SuffixCount] = []
-    """Omits a column that has one suffix in a whole file."""
     binary_columns: list[str] = []
     """The categorical columns that have a binary type."""
     extra_columns: list[str] = []
@@ -97,7 +85,6 @@ class ProfileSum:
 
     def __init__(self) -> None:
         self._counts: dict[str, Counter[str]] = defaultdict(Counter)
-        self._suffix_counts: list[SuffixCount] = []
         self._missing_columns: set[str] = set()
         self._binary_columns: set[str] = set()
         self.extra_columns: set[str] = set()
@@ -108,7 +95,6 @@ class ProfileSum:
         self._missing_columns.update(profile.missing_columns)
         for name, counts in profile.category_counts.items():
             self._counts[name].update(counts)
-        self._suffix_counts += profile.suffix_counts
         self._binary_columns.update(profile.binary_columns)
         self.extra_columns.update(profile.extra_columns)
         self.sketches.add_columns(profile.sketches)
@@ -119,29 +105,24 @@ class ProfileSum:
         self._missing_columns |= other._missing_columns
         for name, counts in other._counts.items():
             self._counts[name].update(counts)
-        self._suffix_counts += other._suffix_counts
         self._binary_columns |= other._binary_columns
         self.sketches.add_columns(other.sketches.merge_columns())
         self.sketches.histograms.add_columns(other.sketches.histograms.merge_columns())
         self.sample_sum.add_samples(other.sample_sum.samples)
 
-    def _find_exact_types(self) -> dict[str, CategoryType]:
-        """Return the types of the columns in which other types would merge cells that their writer distinguished."""
-        totals = Counter[tuple[str, str, str]]()
-        for name, path, suffix, row_count in self._suffix_counts:
-            totals[name, path, suffix] += row_count
-        suffix_counts = Counter(key[:2] for key, row_count in totals.items() if row_count >= MIN_CATEGORY_ROW_COUNT)
-        types = {name: CategoryType.EXACT_TEXT for (name, _), count in suffix_counts.items() if count > 1}
-        binary_names = (name for name in self._binary_columns if has_significant_padding(self._counts[name]))
-        return types | dict.fromkeys(binary_names, CategoryType.BINARY)
+    def _has_binary_categories(self, name: str) -> bool:
+        """Some writers store text as binary, so only a category that cannot be text counts, and no rare one."""
+        spellings = (spelling for spelling, count in self._counts[name].items() if count >= MIN_CATEGORY_ROW_COUNT)
+        return name in self._binary_columns and any(map(has_control_character, spellings))
 
     def build_encoding(
         self, column_names: list[str], allows_missing: bool, allows_exact_types: bool = True
     ) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
-        exact_types = self._find_exact_types() if allows_exact_types else {}
         types = {
-            name: exact_types.get(name) or _choose_category_type(self._counts[name])
+            name: CategoryType.BINARY
+            if allows_exact_types and self._has_binary_categories(name)
+            else _choose_category_type(self._counts[name])
             for name in self._counts.keys() & column_names
         }
         candidates, missing_columns = [], self._missing_columns.intersection(column_names)
@@ -198,7 +179,6 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         sketches=total.sketches.merge_columns(),
         histograms=total.sketches.histograms.merge_columns(),
         samples=total.sample_sum.samples,
-        suffix_counts=total._suffix_counts,
         binary_columns=sorted(total._binary_columns),
         extra_columns=sorted(total.extra_columns),
     )

@@ -43,10 +43,10 @@ def read_segment_parts(span: RowSpan, name: str) -> Iterator[SegmentColumn]:
         yield SegmentColumn(names, row_codes)
 
 
-def format_segment_value(cell: object, category_type: CategoryType = CategoryType.TEXT) -> str:
+def format_segment_value(cell: object) -> str:
     """Return the identity of a category, which does not depend on the file's type, or else the text of `cell`."""
     try:
-        return canonicalize_category(format_cell(cell), category_type)
+        return canonicalize_category(format_cell(cell), CategoryType.TEXT)
     except (InexactCategoryError, TypeError):
         return str(cell)
 

@@ -30,6 +30,8 @@ from detnewton.row_filter.tree import (
 )
 
 _INTEGER = re.compile(r"\s*[+-]?[0-9]{1,100}\s*")
+_LONG_DECIMAL = re.compile(r"\s*[+-]?0*[1-9][0-9]{15,99}[.,][0-9]*\s*")
+"""A float64 may round its integer part."""
 _NUMBER_TYPES = int, float, Decimal
 _YEAR_FIRST_TIME = re.compile(
     r"((?:19|20|99)[0-9]{2})(?:[-/]|\.(?=.*\.))([0-9]{1,2})"
@@ -206,7 +208,10 @@ def convert_to_number(value: object, decimal: str | None = ".") -> int | float |
         return value
     if not isinstance(value, str):
         raise ValueError(f"expected a number, got {value}")
-    return int(value) if _INTEGER.fullmatch(value) else parse_number(value, decimal)
+    if _INTEGER.fullmatch(value):
+        return int(value)
+    number = parse_number(value, decimal)
+    return Decimal(value.replace(",", ".")) if abs(number) >= 2**53 and _LONG_DECIMAL.fullmatch(value) else number
 
 
 def convert_to_datetime(value: object) -> datetime:

@@ -9,7 +9,6 @@ import numpy as np
 from sklearn.compose import ColumnTransformer
 from sklearn.decomposition import TruncatedSVD
 from sklearn.feature_extraction.text import CountVectorizer
-from sklearn.feature_selection import VarianceThreshold
 from sklearn.impute import KNNImputer, MissingIndicator
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import Pipeline, make_pipeline, make_union
@@ -17,7 +16,6 @@ from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder,
 
 from detnewton.model import Model
 from detnewton.model.categories import EXACT_INTEGER_LIMITS
-from detnewton.model.encoding import CategoryType
 from detnewton.model.export.lookup_table import (
     build_lookup_table,
     build_unlisted_pattern,
@@ -33,7 +31,6 @@ _START, _END = r"(?s)\A[\s\0]*+", r"[\s\0]*\Z"
 _EXACT_TOKEN = r"(?s)\A.*"
 _TEXT_TOKEN = rf"{_START}((?:0|-?[1-9][0-9]*)(?=\.0+{_END})|.*[^\s\0]|)"
 """A cell without its padding, and an integer without a fraction of zeros."""
-_EXACT_TEXT_TOKEN = rf"{_START}(.*[^\s\0]|)"
 _NUMBER_TOKEN = (
     rf"{_START}(?:\+?0*(?=[0-9]+(?:\.[0-9]+)?{_END}))?(-?[0-9]+(?:\.[0-9]*[1-9](?=0+{_END})|(?=\.0+{_END}))|.*[^\s\0]|)"
 )
@@ -126,8 +123,7 @@ def _build_vocabulary(term: CategoryTerm) -> tuple[str, dict[str, float]]:
     for text in "", *(term.column.categories or ()), *term.column.aliases:
         for cell in text.encode(), _ESCAPED_BYTE.sub(lambda match: bytes([int(match[1], 16)]), text.encode()):
             table.setdefault(str(cell), term.find_coefficient(cell))
-    text_token = _EXACT_TEXT_TOKEN if term.column.category_type is CategoryType.EXACT_TEXT else _TEXT_TOKEN
-    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [text_token] * ignores_padding(term):
+    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [_TEXT_TOKEN] * ignores_padding(term):
         tokens = {text: re.findall(pattern, text)[0] for text in table}
         merged = {tokens[text]: coefficient for text, coefficient in table.items()}
         if np.array_equal([merged[tokens[text]] for text in table], list(table.values()), equal_nan=True):
@@ -177,14 +173,15 @@ def _build_category_pipeline(term: CategoryTerm, token_pattern: str, table: dict
 def _build_rounded_pipeline(name: str) -> Pipeline:
     """Return a fitted pipeline with one indicator, of a float16 or float32 that may be a rounded integer.
 
-    A series yields Python floats. The selector returns an array instead, whose rows show their type as lists.
+    A series yields Python floats. The union returns an array instead, whose rows show their type as lists.
+    A transformer that validates its input would widen the nullable float types of pandas.
     """
     import pandas as pd
 
-    selector = VarianceThreshold().fit(pd.DataFrame({name: [0.0, 1.0]}))
+    union = make_union(FunctionTransformer()).fit(pd.DataFrame({name: [0.0, 1.0]}))
     vectorizer = CountVectorizer(preprocessor=str, token_pattern=_ROUNDED_TOKEN, vocabulary=[""]).fit([""])
     vectorizer.decode = list
-    return make_pipeline(selector, vectorizer)
+    return make_pipeline(union, vectorizer)
 
 
 def _build_frame(model: Model, numbers: np.ndarray, categories: np.ndarray) -> Any:

@@ -5,7 +5,6 @@ An identity is a text that `keys.hash_texts` hashes. See journal/decisions/id-ke
 
 import re
 from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 from detnewton.model.categories import InexactCategoryError, canonicalize_category
@@ -43,9 +42,9 @@ def _identify_untyped(content: bytes) -> str:
     return f"\\x{content.hex()}" if text is None else canonicalize_category(text, CategoryType.TEXT)
 
 
-def _identify_text(content: bytes, category_type: CategoryType = CategoryType.TEXT) -> str:
+def _identify_text(content: bytes) -> str:
     text = _decode_text(content)
-    return _format_binary(content) if text is None else canonicalize_category(text, category_type)
+    return _format_binary(content) if text is None else canonicalize_category(text, CategoryType.TEXT)
 
 
 def _identify_text_or_uuid(content: bytes) -> str:
@@ -78,7 +77,6 @@ def _identify_uuid(content: bytes) -> str:
 IDENTITY_RULES: dict[IdType | None, IdentityRule] = {
     None: IdentityRule(_identify_untyped, True),
     IdType.TEXT: IdentityRule(_identify_text, True),
-    IdType.EXACT_TEXT: IdentityRule(partial(_identify_text, category_type=CategoryType.EXACT_TEXT), True),
     IdType.INTEGER: IdentityRule(_identify_number, False),
     IdType.NUMBER: IdentityRule(_identify_number, False),
     IdType.BINARY: IdentityRule(_identify_binary, True),

@@ -23,7 +23,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
-from detnewton.loading.feature_names import add_older_id_columns, find_feature_names, select_schema_files
+from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
 from detnewton.loading.split_reader import read_feature_names
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
@@ -151,7 +151,9 @@ class Storage:
                     for item in listing.snapshots.values()
                     if item is not newest and item.files
                 ]
-                listing.stored_id_columns = add_older_id_columns(id_columns, older_files, assignment.data_settings)
+                listing.stored_id_columns = merge_id_columns(
+                    id_columns, selected, older_files, assignment.data_settings
+                )
                 paths = _iterate_schema_paths(counted_files, names, assignment.data_settings)
                 listing.feature_names, listing.schema_paths = names, list(islice(paths, _SCHEMA_PATH_COUNT))
             except DetnewtonError as error:

@@ -4,7 +4,6 @@ import re
 import string
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import groupby, islice
 from typing import NamedTuple
 
 from detnewton.datasets.listing import DataLocation
@@ -27,9 +26,6 @@ UnlistedHandler = Callable[[str, str], None]
 
 _NUMBER = re.compile("[0-9]+")
 _KEYLESS_FIELD = re.compile(r"%[a-zA-Z][-_./ ](%[mdHMS])([^%/]*)\Z")
-_LAST_NUMBER = re.compile(r"(?P<head>.*?)(?P<number>[0-9]+)(?P<tail>[^0-9]*)")
-_FIELD_RANGES = {"%H": range(24), "%M": range(60), "%S": range(60)}
-_COMPARED_PERIOD_COUNT = 3
 _MAX_CYCLE_SECONDS = 366 * 86400
 
 
@@ -107,12 +103,10 @@ def iterate_snapshots(
     A parent directory is listed only when the iteration reaches it, if its path states its order.
     If the pattern `is_derived` from one name, raise `InputError` where the listed names contradict it.
     """
-    listings: dict[str, list[str]] = {}
     if is_derived:
-        _check_recurring_numbers(location, pattern, before, listings)
         needed = NameRange(before, last=before) if before else needed
     prefixes = list_prefix_patterns(pattern)
-    for name in _iterate_matches(location, prefixes, [""], before, on_unlisted, is_derived, needed, listings):
+    for name in _iterate_matches(location, prefixes, [""], before, on_unlisted, is_derived, needed):
         if (logical_time := parse_logical_time(pattern, name)) is not None:
             yield name, logical_time
 
@@ -165,58 +159,12 @@ def _check_keyless_field(prefix: str, path: str, pattern: str) -> None:
     # In a placeholder such as `dt=0000-00-00`, the other fields are no time either.
     stem = path[: len(path) - len(match[2])].rstrip(string.digits)
     if parse_logical_time(prefix, f"{stem}01{match[2]}") is not None:
-        cause = f"the last number of {path!r} is no field of a time, so that of its siblings may be an id too"
-        raise _describe_ambiguous_field(cause, pattern, match)
-
-
-def _check_recurring_numbers(location: DataLocation, pattern: str, before: str, listings: dict[str, list[str]]) -> None:
-    """Raise `InputError` if the last field has no key, and each period has the same few unpadded numbers, as ids do.
-
-    The periods, such as days, are that of `before`, or else the newest, and the preceding ones.
-    """
-    prefixes = list_prefix_patterns(pattern)
-    prefixes = prefixes[: sum(prefix.count("%") < pattern.count("%") for prefix in prefixes) + 1]
-    if not (match := _KEYLESS_FIELD.search(prefixes[-1])) or match[1] not in _FIELD_RANGES or is_wrapping(prefixes[-1]):
-        return
-    values, limit = _FIELD_RANGES[match[1]], ""
-    if parts := _LAST_NUMBER.fullmatch("/".join(before.split("/")[: len(prefixes)])):
-        if _is_padded(parts["number"]):
-            return
-        limit = f"{parts['head']}{values[-1]}{parts['tail']}"
-    names = _iterate_matches(location, prefixes, [""], limit, None, listings=listings)
-    paths = filter(None, map(_LAST_NUMBER.fullmatch, names))
-    periods: list[set[int]] = []
-    for _, group in islice(groupby(paths, lambda path: path["head"]), _COMPARED_PERIOD_COUNT):
-        numbers = set()
-        for path in group:
-            if _is_padded(path["number"]):
-                return
-            numbers.add(int(path["number"]))
-        # A listing stops before `limit`, so only the other numbers can be compared.
-        periods.append({number for number in numbers if number < values[-1]})
-        if periods[-1] != periods[0] or len(periods[0]) < 2 or _covers_evenly(sorted(periods[0]), values):
-            return
-    if len(periods) > 1:
-        cause = f"the numbers {sorted(periods[0])} recur in each period of {pattern!r}, so they may be ids"
-        raise _describe_ambiguous_field(cause, pattern, match)
-
-
-def _is_padded(number: str) -> bool:
-    return len(number) > 1 and number.startswith("0")
-
-
-def _covers_evenly(numbers: list[int], values: range) -> bool:
-    """Return whether the sorted `numbers` are every n-th of `values` but the last, as the hours 0, 6, 12 and 18 are."""
-    step = numbers[1] - numbers[0]
-    return numbers[0] < step and numbers == list(range(numbers[0], values[-1], step))
-
-
-def _describe_ambiguous_field(cause: str, pattern: str, field: re.Match[str]) -> InputError:
-    head, tail = pattern[: field.start(1)], pattern[field.end(1) :]
-    return InputError(
-        f"{cause}; set snapshot_pattern (--snapshot-pattern) to '{head}ID{tail}' with the id, or to "
-        f"'{head}%0{field[1][1]}{tail}' if the others are times"
-    )
+        head, tail = pattern[: match.start(1)], pattern[match.end(1) :]
+        raise InputError(
+            f"the last number of {path!r} is no field of a time, so that of its siblings may be an id too; set "
+            f"snapshot_pattern (--snapshot-pattern) to '{head}ID{tail}' with the id, or to "
+            f"'{head}%0{match[1][1]}{tail}' if the others are times"
+        )
 
 
 def _iterate_matches(
@@ -227,20 +175,14 @@ def _iterate_matches(
     on_unlisted: UnlistedHandler | None,
     is_derived: bool = False,
     needed: NameRange | None = None,
-    listings: dict[str, list[str]] | None = None,
 ) -> Iterator[str]:
-    """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together.
-
-    `listings` caches the paths in each parent that has any.
-    """
+    """`prefixes` has the pattern of each level below `parents`. Directories without an order are listed together."""
     prefix, *deeper_prefixes = prefixes
     limit = parse_logical_time(prefix, before.rsplit("/", len(deeper_prefixes))[0])
-    listings = {} if listings is None else listings
     offset_siblings: dict[int | None, str] = {}
     groups: dict[int | None, list[str]] = defaultdict(list)
     for parent in parents:
-        listings[parent] = listings.get(parent) or list_child_paths(location, parent, on_unlisted)
-        for path in listings[parent]:
+        for path in list_child_paths(location, parent, on_unlisted):
             if is_derived:
                 _check_keyless_field(prefix, path, prefixes[-1])
             if matches_pattern(prefix, path):
@@ -254,8 +196,6 @@ def _iterate_matches(
             raise needed.describe_offset(offset_siblings[logical_time], prefixes[-1])
         if deeper_prefixes:
             paths = groups[logical_time]
-            yield from _iterate_matches(
-                location, deeper_prefixes, paths, before, on_unlisted, is_derived, needed, listings
-            )
+            yield from _iterate_matches(location, deeper_prefixes, paths, before, on_unlisted, is_derived, needed)
         else:
             yield from groups[logical_time]

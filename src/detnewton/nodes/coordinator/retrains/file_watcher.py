@@ -16,7 +16,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
 from detnewton.formats.splits import FileEntry, Split, SplitSize
-from detnewton.loading.feature_names import add_older_id_columns, find_feature_names, select_schema_files
+from detnewton.loading.feature_names import find_feature_names, merge_id_columns, select_schema_files
 from detnewton.model.id_types import StoredIdColumn
 from detnewton.nodes.coordinator.inputs.listing import (
     SLOW_LISTING_SECONDS,
@@ -230,7 +230,7 @@ class FileWatcher:
                 for item in listing.snapshots[1:]
                 if id_columns and item.files.entries
             ]
-            return names, unselected_names, add_older_id_columns(id_columns, older_files, settings)
+            return names, unselected_names, merge_id_columns(id_columns, files, older_files, settings)
 
         def measure_row_group() -> int:
             splittable = (entry for entry in entries if entry.is_splittable)
