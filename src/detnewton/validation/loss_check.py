@@ -23,6 +23,8 @@ _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MAX_INTERCEPT_GAIN = 0.99
 _MIN_COPY_RATIO = 2.0
+_MIN_ROWS_PER_PARAMETER, _MAX_ROW_FALL = 4.0, 10.0
+"""A table with one row for each category always has that few rows, so their count must also have fallen."""
 _MAX_OVERCOUNT_SHARE = 1 / 3
 """Of the ids' parameter count, which ignores the correlations of unlinked fields. See journal/decisions/id-gate.md."""
 _ID_MARGIN_DISCOUNT = 1 - 1 / _DEVIATION_COUNT
@@ -57,10 +59,17 @@ class LossComparison:
     volume_ratio: float
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
     input_change: InputChange
+    row_count: float = math.inf
 
     @property
     def entropy(self) -> float:
         return compute_entropy(self.window.click_rate)
+
+    @property
+    def _lacks_rows(self) -> bool:
+        """The impressions of an aggregated row share what the model cannot fit, so few such rows are overfitted too."""
+        has_lost_rows = _MAX_ROW_FALL * self.row_count < (self.served.row_count or 0)
+        return has_lost_rows and self.row_count < _MIN_ROWS_PER_PARAMETER * self.parameter_count
 
     @property
     def _id_share(self) -> float:
@@ -78,14 +87,33 @@ class LossComparison:
     @property
     def has_duplicates(self) -> bool:
         """Whether copied rows have raised `optimism`."""
-        return self.optimism > self._independent_optimism
+        return self._copied_optimism > self._independent_optimism
 
     @cached_property
     def _independent_optimism(self) -> float:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
 
     @cached_property
+    def dispersion(self) -> float:
+        """The variance of aggregated rows' residuals over that of independent impressions, and at least 1."""
+        squares, variances = self.sums.dispersion_sums
+        residual_share = max(1 - self.parameter_count / self.row_count, 1 / _MIN_ROWS_PER_PARAMETER)
+        return max(1.0, squares / variances / residual_share) if variances else 1.0
+
+    @cached_property
     def optimism(self) -> float:
+        """The dispersion multiplies the optimism, as copies do.
+
+        Only a rise of that product counts, because a residual that recurs in every hour is no noise.
+        """
+        optimism, served_excess = self._copied_optimism, (self.served.dispersion - 1) * self.served_optimism
+        dispersed = self.dispersion * self._independent_optimism
+        if self.window.current is None or dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
+            return optimism
+        return max(optimism, min(dispersed - served_excess, 2 * (self.window.current - self.window.candidate)))
+
+    @cached_property
+    def _copied_optimism(self) -> float:
         """Copies of a row add no information, so they multiply the optimism.
 
         Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
@@ -129,7 +157,7 @@ class LossComparison:
         lower_bound = self._compute_lower_bound(self.sums.snapshots, window)
         upper_bound = (1 + measured + margin * (1 - _ID_MARGIN_DISCOUNT * self._id_share)) * intercept_ratio - 1
         upper_bound += extrapolation / current_loss
-        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
+        is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate and not self._lacks_rows
         if not is_verified:
             lower_bound, upper_bound, predicted = -1.0, math.inf, max(predicted, measured)
         expected = max(min(predicted, upper_bound), lower_bound)
@@ -139,7 +167,9 @@ class LossComparison:
     def summarize_fit(self) -> ServedFit:
         """Return what later retrains need to know of the candidate's losses once it is in service."""
         return ServedFit(
-            optimism=self._independent_optimism / self.window.label_variance, copy_factor=self._copy_factor
+            optimism=self._independent_optimism / self.window.label_variance,
+            copy_factor=self._copy_factor,
+            dispersion=self.dispersion,
         )
 
     def bound_change(self, ages: Collection[int]) -> float:
