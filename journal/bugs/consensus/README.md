@@ -6,6 +6,7 @@
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
+- [A corrupt outcome file stayed corrupt if an entry was corrupt too](corrupt-entry-prevents-repair-of-outcome-file.md)
 - [A member that applied no entries was never replaced](corrupt-etcd-index-keeps-two-replicas-unready.md)
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
 - [One flipped bit made a follower confirm a replaced model](corrupt-leader-record-confirms-stale-read.md)
@@ -41,7 +42,8 @@
 - [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
 - [A configuration that named a new replica hid a committed eviction](new-configuration-hides-eviction.md)
 - [An old disk filled the intact disks with expired records](old-disk-fills-intact-disks.md)
-- [Two old disks formed a quorum after a growth from three replicas to five (partly open)](old-disks-form-quorum-after-growth.md)
+- [Two old disks formed a quorum after a growth from three replicas to five](old-disks-form-quorum-after-growth.md)
+- [An outcome file that a stopped replica lost gave 404 until the scrub](outcome-file-lost-while-stopped-answers-404.md)
 - [A replica that had run since before a restore imposed its former set of replicas](outside-replica-imposes-membership.md)
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused evictor's barrier blocked every read](paused-evictor-leaves-barrier.md)
@@ -73,4 +75,5 @@
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [A replica whose member could not start prevented every eviction](stopped-member-prevents-eviction.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
+- [A value that was damaged before its first read was served](unread-damage-is-served.md)
 - [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)

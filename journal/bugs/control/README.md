@@ -13,6 +13,7 @@
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [A publication by a leader whose clock was ahead stopped a schedule of recurring names](clock-ahead-publication-stops-schedule.md)
+- [A leader whose clock was behind published an earlier hour of recurring names](clock-behind-publishes-earlier-hour.md)
 - [A brief jump of the leader's clock stopped a schedule without a root](clock-jump-stops-schedule-without-root.md)
 - [The id that an upgrade gave a published retrain answered 404 after its record had expired](converted-retrain-id-expires.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
@@ -50,6 +51,7 @@
 - [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
 - [A model's former label becomes a feature 100 retrains after a label change](former-label-is-released-by-expiry.md)
+- [Frequent reverts starve a running retrain (open)](frequent-reverts-starve-retrain.md)
 - [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
@@ -71,11 +73,13 @@
 - [An override failed a delayed candidate](override-fails-delayed-candidate.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
+- [`GET /v1/models?before=N` listed a deleted model's versions](page-lists-versions-of-deleted-model.md)
 - [A partial id model got no follow-up](partial-id-model-gets-no-follow-up.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
 - [`model promote` reported a version that it left out of service](repeated-promotion-reports-success.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
@@ -89,6 +93,8 @@
 - [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
 - [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
+- [Without a root, repeating a request after its override got 409](repetition-after-override-is-refused.md)
+- [A repeated request made a concurrent revert fail](repetition-refuses-concurrent-revert.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
 - [A repeated request replaces its own complete model with a partial one](repetition-replaces-complete-shortened-window.md)
 - [A follow-up that gets a new id and loses coverage is not repeated](replaced-follow-up-ends-chain.md)
@@ -96,6 +102,7 @@
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
 - [A request whose coefficient file is pruned or lost is never trained again](request-without-coefficient-file-is-never-retrained.md)
+- [`reset-watermark` answered 500 during a deletion](reset-watermark-fails-during-deletion.md)
 - [A resubmission after a deletion blocks the leader's event loop](resubmission-after-deletion-freezes-leader.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
 - [A retrain that spans the upgrade can be repeated after its revert](retrain-spanning-upgrade-is-repeated.md)
@@ -126,6 +133,7 @@
 - [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
+- [A leader with a stale mount never handed over](stale-mount-blocks-publication.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
 - [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)

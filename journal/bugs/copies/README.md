@@ -1,10 +1,12 @@
 # Bugs: copies and manifests
 
 - [Absent files of a manifest left the denominator](absent-manifest-files-leave-denominator.md)
+- [Without a root, an absent shard counted as a correction](absent-shard-counts-as-correction.md)
 - [One bad sector excluded a whole worker](bad-sector-in-unused-column-excludes-worker.md)
 - [A candidate blocked the next cycle of a recurring name](candidate-blocks-next-cycle.md)
 - [Rows counted twice after a compaction during a retrain](compaction-counts-rows-twice.md)
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
+- [Without a root, the correction of a partial model was refused](correction-of-partial-model-is-refused.md)
 - [A window skipped a dated snapshot that had a declared time](declared-time-drops-window-snapshot.md)
 - [Decoded bytes were not compared if the task had no block list](decoded-bytes-are-not-compared-without-blocks.md)
 - [A delayed retrain took the next period's files](delayed-retrain-takes-next-cycle.md)
@@ -27,14 +29,19 @@
 - [A later request made a failover give up a lost file](later-request-gives-up-lost-file.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
 - [`manifest` lists a schedule's marker as a shard](manifest-lists-marker-as-shard.md)
+- [The marker's identity in a listing's digest caused two bugs](marker-key-changes-listing-digest.md)
 - [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
+- [A manifest of format 1 or 2 did not reveal a corrupt response (partly open)](old-manifest-misses-corrupt-response.md)
 - [Another logical time erased a delayed retrain's registration](other-time-erases-registration.md)
+- [The pilot fitted chunks that had not been verified](pilot-fits-unverified-chunks.md)
 - [A pool trained on a sole stale copy](pool-trains-on-sole-stale-copy.md)
 - [A second model trained on a corrupt copy through an unverified preload](preloaded-columns-skip-verification.md)
+- [Without a root, the previous cycle's marker completed a half-written shard](previous-marker-completes-half-written-shard.md)
 - [Without a root, a recurring name published the previous cycle's files](recurring-name-republishes-old-files.md)
 - [A disk that was refilled marker first defined a shorter shard](refilled-disk-defines-shorter-shard.md)
 - [Columns that failed verification stayed in shared tiles](rejected-columns-stay-in-shared-tiles.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
+- [A repeated read did not compare the gate's columns](repeated-read-omits-gate-columns.md)
 - [A repeated request hid a correction that was submitted during it](repeated-request-hides-correction.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
 - [After a restore, a recurring name published the previous cycle's files](restore-forgets-previous-cycle.md)
@@ -46,6 +53,7 @@
 - [Only one model could train on a recurring name](second-model-is-refused-recurring-files.md)
 - [A shard's worker trained on a file that a job had removed](shard-worker-trains-on-removed-file.md)
 - [A shared load's failed verification missed a member](shared-load-failure-misses-a-member.md)
+- [A window that had lost an older snapshot counted as a correction](shorter-window-counts-as-correction.md)
 - [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)
 - [One slow disk with 1% of the rows blocked every round](slow-disk-blocks-every-round.md)
 - [A shard worker's sole stale copy was trained on](sole-stale-copy-of-shard-worker.md)

@@ -3,7 +3,7 @@
 - [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
-- [Many distinct outliers move a column's origin](distinct-outliers-move-the-origin.md)
+- [Many distinct outliers moved a column's origin](distinct-outliers-move-the-origin.md)
 - [One extreme cell made its column underflow, and the model claimed convergence](extreme-cell-underflows-its-column.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)

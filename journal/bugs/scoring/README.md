@@ -14,12 +14,15 @@
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
+- [`evaluate` refused a column that only some files had, unless training met a null in it](evaluate-refuses-absent-column.md)
 - [The exports take an `np.float32` in an object column for another id (partly open)](exports-match-float32-object-to-identifier.md)
 - [The exports scored NaN for the exact text of a float16 from 1000](exports-score-exact-float16-text-as-nan.md)
 - [The text of a float16 category scored as unseen](exports-score-float16-text-as-unseen.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
+- [The exports scored NaN for an integer with an exponent](exports-score-nan-for-exponents.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
 - [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
+- [The exports scored a float32 id above 2^24](exports-score-rounded-floats.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
 - [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
 - [A float16 vector beside Python integers is truncated](float16-vector-beside-integers-is-truncated.md)
@@ -31,7 +34,9 @@
 - [A fork while another thread built the id index hung the child](fork-during-first-score-hangs-child.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [An id model's start during an outage took up to 15 s instead of 4](id-model-start-waits-for-frozen-replicas.md)
+- [`Model` scored a member of an `(int, Enum)` class as unseen](integer-enumeration-scores-as-unseen.md)
 - [The 95% interval of `evaluate --baseline` covered 67% if the models differed in a rare feature](interval-is-too-narrow-for-rare-feature.md)
+- [The interval of `evaluate --baseline` had no width in a segment without a differing row](interval-without-differing-row-has-no-width.md)
 - [`predict` took 2.9 GB for a 5 MB file if the model crossed two lists](list-cross-expands-whole-row-group.md)
 - [A list of candidates in a cross-only column was scored as one row](list-in-cross-only-column-is-one-row.md)
 - [`predict` scored a list in a CSV file as one unseen id](list-in-csv-is-one-unseen-id.md)
@@ -40,6 +45,7 @@
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
 - [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
+- [Binary categories that differed in padding bytes were one category](padding-bytes-merge-binary-categories.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
 - [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
@@ -50,6 +56,7 @@
 - [A proxy's 408 or 429 ended `follow_models`](proxy-refusal-ends-follower.md)
 - [`get_model()` reported an outage if its version was pruned before the download](pruned-version-reported-as-outage.md)
 - [A replaced model stayed confirmed while its successor could not be downloaded](replaced-model-stays-confirmed.md)
+- [An id that its writer rounded passes as another id](rounded-id-without-exponent.md)
 - [One row was refused if its sparse vector was a SciPy matrix](row-with-sparse-matrix-is-refused.md)
 - [One row was refused if its scalars were struct fields and it had a list of ids](row-with-struct-and-id-list-is-refused.md)
 - [One row was refused if an id field was an element of a vector](row-with-vector-element-id-is-refused.md)
@@ -62,5 +69,8 @@
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
 - [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
 - [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)
+- [Models of release 0.4.0 or earlier confuse or miss float categories](untyped-models-miss-float-categories.md)
 - [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
+- [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
+- [The texts `1.000` and `1` were one category](zero-decimals-merge-categories.md)

@@ -10,5 +10,10 @@
 - [The schedule's tests after the control state machine](schedule-test-successors.md)
 - [A request during a rewrite was lost, and long cycles of names had no time](request-during-rewrite.md)
 - [The other tests that release 0.5.0 deleted](other-test-successors.md)
-- [Two hangs under load](hangs-under-load.md)
+- [Two hangs at a load of 100 on 32 cores](hangs-under-load.md)
 - [A lasso problem converged by chance](lasso-seed-depends-on-rounding.md)
+- [The fault checker reported P1 for retrains that had restarted](checker-misreads-restarted-attempts.md)
+- [The fault checker reported the renewal of a model that lacked a suspended site](checker-reports-renewal-after-resumption.md)
+- [The fault checker scored rejected id models on other hours](checker-scores-rejections-on-other-hours.md)
+- [The test of a paused worker's stale allocation lost its preconditions](paused-worker-test-loses-its-preconditions.md)
+- [Twenty checks had been weakened](restored-checks.md)

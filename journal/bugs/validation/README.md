@@ -1,5 +1,6 @@
 # Bugs: the release gate and windows
 
+- [Healthy hours of aggregated click rates were rejected](aggregated-click-rates-are-rejected.md)
 - [A backtest discarded its results at an incomplete hour](backtest-aborts-on-incomplete-hour.md)
 - [A local backtest never ended if an hour had no data file](backtest-hangs-on-empty-hour.md)
 - [A cluster's backtest ignored the configured pattern](backtest-ignores-configured-pattern.md)
@@ -7,9 +8,11 @@
 - [Closing a site delayed every window](closed-site-delays-windows.md)
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
+- [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
+- [Categories that begin to determine the label look like duplicates (no fix is possible)](deterministic-categories-look-like-duplicates.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
 - [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
 - [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
@@ -18,6 +21,8 @@
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
+- [A fault in a first hour or a new column passes (no fix is possible)](fault-of-first-hour-passes.md)
+- [A window's first midnight was rejected (partly open)](first-midnight-is-rejected.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
 - [A cluster's first window of two keeps an inverted hour](first-window-of-two-keeps-inverted-hour.md)
@@ -74,10 +79,13 @@
 - [A late older hour made a retired site required again](late-older-hour-undoes-site-retirement.md)
 - [The rows of a late site entered windows without a verdict](late-site-enters-window-without-verdict.md)
 - [Clicks that are lost during a sale pass the gate (open)](lost-clicks-during-sale.md)
+- [A moderately wrong offset passes (open)](moderately-wrong-offset-passes.md)
+- [New categories in several columns make a healthy hour unfit (open)](new-categories-of-several-columns-are-rejected.md)
 - [Enabling a holdout got a healthy id model rejected](new-holdout-rejects-id-model.md)
 - [A new model applied the present sampling rate to hours of another rate](new-model-applies-new-sampling-rate-to-old-hours.md)
 - [A new model did not see the sampling rates of a model with long settings](new-model-applies-new-sampling-rate-with-long-settings.md)
 - [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
+- [New rows under the name in service counted as in sample](new-rows-count-as-in-sample.md)
 - [One row without a partition disabled all site checks](null-partition-row-disables-site-checks.md)
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
 - [One sentinel cell got every window rejected](one-outlier-gets-every-window-rejected.md)
@@ -89,11 +97,14 @@
 - [An outage of a small site got a healthy hour rejected](outage-of-small-site-gets-healthy-hour-rejected.md)
 - [A retrain that an override restarted was still rejected](override-during-retrain-is-ignored.md)
 - [After a partial first hour, every complete hour was rejected](partial-first-hour-gets-complete-hours-rejected.md)
+- [A partial first model can mispredict the missing site (no fix is possible)](partial-first-model-mispredicts-missing-site.md)
 - [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
+- [A distant default value in under 2% of the rows passed (partly open)](rare-default-value-passes.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [A column that left the files got every later hour rejected if `features` had named it](removed-column-rejects-every-hour.md)
+- [In a window of three or more, renumbered ids counted as shuffled](renumbered-ids-count-as-shuffled.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
@@ -103,13 +114,21 @@
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [Late labels in older hours removed them from an id model's window](rewritten-hours-leave-id-window.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
+- [A sale in a first window of two makes the other hour unfit (no fix is possible)](sale-in-first-window-of-two.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
 - [`served_evaluation.row_count` omitted a file whose weights are all 0](served-row-count-omits-zero-weight-file.md)
+- [A shift that two hours shared stayed in later windows (partly open)](shift-of-two-hours-stays-in-windows.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
+- [Shuffled click rates passed in an hour of a few hundred rows](shuffled-click-rates-pass.md)
+- [Shuffled ids passed in a first window](shuffled-ids-pass-in-first-window.md)
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)
 - [A site that had lost nearly all of its rows passed the gate](site-with-three-rows-passes-gate.md)
+- [An id model of a much smaller hour can pass although it is worse (open)](small-hour-of-id-model-passes.md)
+- [With few clicks for each feature, worse models pass (no fix is possible)](small-hours-differ-by-chance.md)
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
+- [A smaller hour of drifting ids was rejected (partly open)](smaller-hour-of-drifting-ids-is-rejected.md)
+- [A flag that is stuck at 0 passes (no fix is possible)](stuck-flag-passes.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
 - [`train --window` hung on an absent shard of an older snapshot](train-window-hangs-on-absent-older-shard.md)
@@ -125,6 +144,7 @@
 - [A window applied a new sampling rate to its older hours](window-applies-new-sampling-rate-to-old-hours.md)
 - [An hour with a default value in one column stays in its windows (partly open)](window-keeps-hour-with-default-value.md)
 - [The window of a day-first pattern took other months](window-of-day-first-pattern-takes-other-months.md)
+- [A window of one accepts other units (no fix is possible)](window-of-one-accepts-other-units.md)
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
 - [A window did not await the only shard with clicks of its newest snapshot](window-omits-newest-click-shard.md)

@@ -1,13 +1,15 @@
 # Bugs: waits, listings and workers
 
-- [A retrain with an absent column stays delayed while one worker is frozen or has no files (open)](absent-column-delays-retrain.md)
+- [A retrain with an absent column stayed delayed while one worker was frozen or had no files](absent-column-delays-retrain.md)
 - [Cancelling a retrain in round 1 made another model's retrain hang](cancelled-retrain-blocks-other-models.md)
 - [A worker whose clock had been ahead kept its name against its successor](clock-decides-which-process-keeps-name.md)
 - [A large worker in a crash loop kept a retrain waiting without end](crash-loop-extends-wait-for-large-worker.md)
 - [Two delayed retrains reset each other's timeouts](delayed-retrains-alternate-without-timeout.md)
+- [Beyond memory, a distant model in service made every contribution malformed](distant-served-model-is-malformed.md)
 - [An encoded window waited for a snapshot on no worker](encoded-window-waits-for-snapshot-on-no-worker.md)
 - [A retrain waits 20 to 25 s if every relay of a site has stalled connections to the leader](every-relay-has-fault.md)
 - [Each model name leaked about 12 MB in every worker](finished-models-leak-worker-memory.md)
+- [From about 1,000 features, matrices exceeded the memory limit (partly open)](freed-matrices-exceed-memory-limit.md)
 - [A designated worker that was hashing its files was excluded as silent](hashing-worker-is-excluded-as-silent.md)
 - [Hung CSV files kept their workers from loading any other file](hung-csv-files-block-healthy-files.md)
 - [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
@@ -17,22 +19,26 @@
 - [CSV files that hung midway blocked their worker's other files](hung-sector-blocks-healthy-csv-files.md)
 - [The id dictionaries of a window exceeded the memory limit](id-dictionaries-exceed-memory-limit.md)
 - [Beyond memory, an id round and its loads waited for each other](id-round-and-loads-wait-for-each-other.md)
-- [The vectors of an id model exceed the memory limit (partly open)](id-vectors-exceed-memory-limit.md)
+- [The vectors of an id model exceeded the memory limit](id-vectors-exceed-memory-limit.md)
 - [Invalid files starved the profile round's queue](invalid-files-starve-profile-queue.md)
 - [A relay that lagged by under a second disabled healthy workers](lagging-relay-disables-workers.md)
 - [An id round was idle for 5 s for each MB of an answer that a relay had dropped](lagging-relay-drops-id-answer.md)
 - [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
 - [A late file with a null was refused](late-file-with-null-blocks-coverage.md)
+- [During an upgrade, a late worker of release 0.5.0 blocked an id model's retrain](late-old-worker-blocks-id-retrain.md)
 - [Slow steps on contended cores](leader-blas-threads.md)
 - [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)
 - [A leader that lost only large packets to a site did not hand over](leader-with-mtu-black-hole-keeps-its-term.md)
 - [A load exceeded the memory limit after a timeout](load-exceeds-memory-limit-after-timeout.md)
 - [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
-- [100 concurrent models beyond memory hardly advance (open)](many-models-beyond-memory-hardly-advance.md)
+- [100 concurrent models beyond memory hardly advanced](many-models-beyond-memory-hardly-advance.md)
 - [A healthy snapshot failed as having no clicks while the only shard with clicks was down](only-click-shard-down.md)
 - [Each chunk above the memory limit waited 1 s](oversized-chunk-waits-for-timeout.md)
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
 - [A delayed inventory replaced a newer one](overtaken-inventory-hides-files.md)
+- [A large Parquet footer exceeded the memory limit](parquet-footer-exceeds-memory-limit.md)
+- [While a partial model was in service, an idle worker ignored SIGTERM](partial-model-delays-exit.md)
+- [The memory limit ignored the matrices of methods without local steps](pooled-matrices-are-not-counted.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
 - [After a lost probe, a relay withheld every request from a worker](relay-withholds-requests-after-lost-probe.md)
@@ -58,6 +64,7 @@
 - [A worker kept a slow relay beside a healthy one](slow-relay-is-never-bypassed.md)
 - [One site's slow uploads stopped another site's model](slow-site-fills-receive-budget.md)
 - [Slow uploads were taken for stalls and repeated](slow-uploads-are-repeated-as-stalls.md)
+- [One small invalid shard failed a retrain while the other workers were cut off](small-invalid-shard-fails-retrain-during-cut.md)
 - [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
 - [A standby hid an unreachable designated worker from the handover](standby-hides-unreachable-designated-worker.md)
