@@ -3,6 +3,7 @@
 import pytest
 
 from detnewton.formats.content_digests import compute_content_digest, has_changed_shard
+from testing.known_issues import check_expectation, expect_known_issue
 
 NEWEST, OLDER = {"a": [("a/0", "1")], "b": [("b/0", "2")]}, {"a": [("a/0", "3")], "b": [("b/0", "4")]}
 
@@ -16,3 +17,10 @@ def test_other_content_is_a_correction_only_if_a_file_has_changed(snapshots, is_
     first, second = compute_content_digest([NEWEST, OLDER]), compute_content_digest(snapshots)
     assert first != second
     assert has_changed_shard(first, second) == is_correction
+
+
+@expect_known_issue("a shard's digest covers only the newest snapshot")
+def test_changed_file_of_an_older_snapshot_is_a_correction():
+    first, second = (compute_content_digest([NEWEST, older]) for older in (OLDER, OLDER | {"a": [("a/0", "5")]}))
+    assert first != second
+    check_expectation(has_changed_shard(first, second), (first, second))

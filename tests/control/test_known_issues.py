@@ -1,7 +1,13 @@
-"""Open bugs of the control plane: retrains that make no progress."""
+"""Open bugs of the control plane: retrains that make no progress, and wrong clocks."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
 
 from detnewton.control import commands
+from detnewton.control.errors import ApiError
 from testing.known_issues import check_expectation, expect_known_issue
+from tests.control.schedule_world import ScheduleWorld
 from tests.control.world import ROUND, World
 
 
@@ -17,3 +23,16 @@ def test_revert_keeps_the_rounds_of_a_running_retrain():
     attempt = world.get_attempt(retrain_id)
     assert attempt.state == "running"
     check_expectation(len(attempt.rounds) == 1, attempt.reason)
+
+
+@expect_known_issue("the state equals that after one clock was ahead")
+def test_majority_whose_clocks_are_behind_publishes_no_skipped_hour():
+    world = ScheduleWorld()
+    for hour in [*range(32), 33, 34]:
+        world.publish_due_time(hour)
+    model = world.state.get_model("default")
+    model = replace(model, schedule=replace(model.schedule, fired_due_times=()))
+    world.state, world.is_clock_confirmed = replace(world.state, models={"default": model}), True
+    with suppress(ApiError):
+        world.publish_due_time(32)
+    check_expectation(world.get_served_snapshot() == "hour-10", world.get_served_snapshot())

@@ -4,7 +4,7 @@ import gzip
 import json
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlsplit
@@ -19,6 +19,7 @@ from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.stores import locations
 from testing.commands import run_command
 from testing.emulators import run_azure_emulator, run_gcs_emulator
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import assert_optimal, encode_table, generate_table, train_model
 
 
@@ -219,6 +220,18 @@ def test_gcs_endpoint_without_the_xml_api_is_listed(status):
     with serve_gcs_listings(["hour/a.csv", "hour/b/c.csv"], lambda api, start: status if api == "xml" else None) as uri:
         assert list_snapshots(uri) == ["b"]
         assert [file.path for file in find_files(uri)] == ["clicks/hour/a.csv", "clicks/hour/b/c.csv"]
+
+
+@expect_known_issue("both results equal that of the shorter directory")
+def test_gcs_listing_without_the_xml_api_is_complete_or_fails_if_it_is_always_cut_at_one_page():
+    def inject_fault(api, start):
+        return 405 if api == "xml" else 200 if start == 2 else None
+
+    with serve_gcs_listings([f"hour/{index}.csv" for index in range(6)], inject_fault) as uri:
+        store, path = locations.resolve_uri(uri)
+        with suppress(ConnectionError):
+            names = list(store._list_entries(path, is_recursive=True)[path])
+            check_expectation(len(names) == 6, names)
 
 
 @pytest.mark.parametrize("case", ["xml", "no_xml", "federation", "two_slashes"])

@@ -4,6 +4,7 @@ import gc
 import multiprocessing
 import re
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from detnewton.cache.pipeline import SplitPipeline
 from detnewton.errors import MemoryLimitError
 from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.readers.parquet.pages import ParquetLayout
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.split_sources import build_source, scan_sources
 from testing.waiting import wait_until
 from tests.readers.long_texts import DOCUMENTED_OVERHEAD_BYTES, MEMORY_LIMIT
@@ -49,6 +51,16 @@ def test_footer_of_300000_column_chunks_is_refused_or_read_within_the_limit(tmp_
 def test_footer_is_reserved_if_it_is_large_for_the_limit(tmp_path, memory_limit, is_reserved):
     source = build_source(write_row_groups(tmp_path / "a.parquet", 30))
     assert (check_batch_bytes(source, memory_limit, [], numeric_names=["x0"]) > 3 * 10**7) == is_reserved
+
+
+@expect_known_issue("a load reserves at most 5/8 of the limit")
+def test_footer_near_the_limit_is_reserved_in_full_or_refused(tmp_path):
+    source = build_source(write_row_groups(tmp_path / "a.parquet", 60))
+    footer_byte_count = check_batch_bytes(source, 10**9, [], numeric_names=["x0"])
+    assert 8 * 10**7 < footer_byte_count < 10**8
+    with suppress(MemoryLimitError):
+        byte_count = check_batch_bytes(source, 10**8, [], numeric_names=["x0"])
+        check_expectation(byte_count >= footer_byte_count, byte_count)
 
 
 def test_footer_is_freed_after_its_load(tmp_path):

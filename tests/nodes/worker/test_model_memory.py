@@ -20,6 +20,7 @@ from detnewton.training.retrain.messages import RoundRequest
 from detnewton.training.retrain.records import Checkpoint
 from detnewton.training.retrain.round import Round
 from detnewton.training.scheduler.messages import WorkerProgress
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import write_shards
 from testing.waiting import wait_until_async
 
@@ -108,6 +109,31 @@ async def test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need
     (failure,) = leader.collect_failures().values()
     assert f"raise --memory-limit to {math.ceil(failure.required_memory_limit / 1e6)}MB" in failure.message
     await (await start_round(failure.required_memory_limit)).check_answer(paths)
+
+
+@expect_known_issue("each request's vectors are checked alone")
+async def test_vectors_of_concurrent_retrains_are_refused_if_their_sum_exceeds_the_limit(start_worker, tmp_path):
+    memory_limit, vector_byte_count = 10**9, 4 * 10**8
+    assert find_vector_error(vector_byte_count, memory_limit) is None
+    assert find_vector_error(2 * vector_byte_count, memory_limit) is not None
+    paths, leader = (
+        write_shards(tmp_path / "hour", shard_count=1, row_count=200),
+        start_worker(memory_limit=memory_limit),
+    )
+    handle_request = leader.worker.handle_request
+    leader.worker.handle_request = lambda request, *arguments: handle_request(
+        replace(request, vector_byte_count=vector_byte_count), *arguments
+    )
+    await leader.assign_window("hour", slot="first")
+    leader.allocate_files()
+    await leader.run_round(paths)
+    await leader.assign_window("hour", slot="second")
+    leader.allocate_files()
+    leader.send_request()
+
+    await wait_until_async(lambda: leader.collect_failures() or leader.get_answers())
+
+    check_expectation(not leader.get_answers(), len(leader.get_answers()))
 
 
 @pytest.mark.parametrize(("id_count", "memory_limit"), [(10**5, 10**6), (2 * 10**6, 10**8), (16 * 10**6, 12 * 10**8)])

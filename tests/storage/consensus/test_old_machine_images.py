@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.storage.consensus.boot_record import BootRecord
 from detnewton.storage.consensus.etcd.placeholders import parse_evicted_name
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until
 from tests.storage.consensus.members import list_voters
 from tests.storage.consensus.replica_set import ReplicaSet
 
 TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)
+REFUSAL = "cannot prove that they are current: c has not reported its disk"
 
 
 def save_images(replicas, names):
@@ -47,7 +49,7 @@ def evict_third_replica(replicas):
 def wait_for_refusal(replicas, names):
     """Both have planned with each other's report, and have not started."""
     for name in names:
-        replicas.wait_for_problem(name, "cannot prove that they are current: c has not reported its disk")
+        replicas.wait_for_problem(name, REFUSAL)
 
 
 @pytest.mark.parametrize("rebooted_names", ["a", "b", "ab"])
@@ -68,8 +70,12 @@ def test_pair_restarts_without_the_evicted_replica_unless_both_machines_have_reb
     assert replicas.read_version("a") == 1
 
 
-@pytest.mark.parametrize("rebooted_names", ["", "ab"])
-def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_path, rebooted_names):
+@pytest.mark.parametrize(
+    ("rebooted_names", "moved_names"),
+    [("", ""), ("ab", ""), pytest.param("", "ab", marks=expect_known_issue("the former machines have seen no growth"))],
+)
+def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_path, rebooted_names, moved_names):
+    """The replicas `moved_names` grow on other machines, so the boot records of their former ones do not change."""
     with ReplicaSet(tmp_path, 5, TIMEOUTS) as replicas:
         all_replicas = replicas.replicas
         former_replicas = replicas.replicas = {name: all_replicas[name] for name in "abc"}
@@ -81,6 +87,7 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         cluster_id = get_cluster_id(replicas)
         replicas.kill_replicas("ab")
         save_images(replicas, "ab")
+        former_records = {(path := BootRecord(name)._get_path(cluster_id)): path.read_bytes() for name in moved_names}
 
         replicas.replicas = all_replicas
         replicas.exempt_from_eviction("c")
@@ -93,7 +100,12 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         restore_images(replicas, "ab")
         replicas.replicas = former_replicas
         simulate_reboot(replicas, rebooted_names, cluster_id)
+        for path, content in former_records.items():
+            path.write_bytes(content)
         replicas.start_replicas("ab")
+        wait_until(lambda: (problem := replicas.get_problem("a")) is None or REFUSAL in problem)
+        if replicas.get_problem("a") is None:
+            check_expectation((version := replicas.read_version("a")) == 2, version)
         wait_for_refusal(replicas, "ab")
 
         replicas.replicas = all_replicas
