@@ -3,6 +3,8 @@
 import dataclasses
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from scipy import sparse
 from scipy.special import expit
@@ -10,6 +12,7 @@ from scipy.special import expit
 from testing.id_problems import fit_problem, generate_problem
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import retrain_hour
+from testing.tables import train_model
 from tests.validation.campaign_hours import write_hour
 
 ROW_COUNT = 4000
@@ -45,3 +48,28 @@ def test_sparse_vector_with_timestamps_converges():
     problem = dataclasses.replace(problem, fields=problem.fields | {"vector": sparse.csr_array(np.float64(times))})
     result = fit_problem(problem).updates[-1].dense
     check_expectation(result.failure is None, result.failure)
+
+
+@expect_known_issue("the candidate overfits ids that rarely repeat, which hides the fall of the slope")
+def test_first_window_skips_an_hour_with_shuffled_ids_that_rarely_repeat(cluster):
+    for hour in range(3):
+        generator = np.random.default_rng(hour)
+        x, ads = generator.normal(size=20_000), generator.integers(0, 4000, 20_000)
+        labels = generator.random(20_000) < expit(x + 2 * np.cos(ads) - 2)
+        write_hour(cluster, hour, {"x": x, "ad": generator.permutation(ads) if hour == 1 else ads, "label": 1 * labels})
+    status = retrain_hour(cluster, 2, window=3)
+    assert status.state == "published", status.reason
+    check_expectation("hour-1" in status.skipped_snapshots, status.skipped_snapshots)
+
+
+@expect_known_issue("rounded weights without a common factor equal impression counts")
+def test_default_id_l2_ignores_a_fractional_factor_of_the_impression_counts(tmp_path):
+    generator, penalties = np.random.default_rng(0), []
+    ads, counts = generator.integers(100, size=3000), generator.integers(2, 20, 3000)
+    columns = {"ad": ads, "label": generator.binomial(counts, expit(np.cos(ads) - 2)) / counts}
+    for factor in (1, 37.3):
+        pq.write_table(
+            pa.table(columns | {"weight": np.round(factor * counts)}), path := tmp_path / f"{factor}.parquet"
+        )
+        penalties.append(train_model(path, ids=("ad",), weight="weight").ids.l2)
+    check_expectation(penalties[1] > penalties[0] / 2, penalties)
