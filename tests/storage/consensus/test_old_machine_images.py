@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +17,8 @@ from tests.storage.consensus.replica_set import ReplicaSet
 
 TIMEOUTS = replace(LOCAL_TIMEOUTS, eviction=2)
 REFUSAL = "cannot prove that they are current: c has not reported its disk"
+REFUSAL_SECONDS = 60
+"""For which a correct pair keeps waiting, so that no timeout ends its refusal."""
 
 
 def save_images(replicas, names):
@@ -103,10 +106,13 @@ def test_two_old_machine_images_serve_no_old_version_after_growth_to_five(tmp_pa
         for path, content in former_records.items():
             path.write_bytes(content)
         replicas.start_replicas("ab")
-        wait_until(lambda: (problem := replicas.get_problem("a")) is None or REFUSAL in problem)
-        if replicas.get_problem("a") is None:
-            check_expectation((version := replicas.read_version("a")) == 2, version)
-        wait_for_refusal(replicas, "ab")
+        wait_until(lambda: all(not problem or REFUSAL in problem for problem in map(replicas.get_problem, "ab")))
+        deadline = time.monotonic() + REFUSAL_SECONDS
+        while time.monotonic() < deadline:
+            for name in "ab":
+                if not replicas.get_problem(name):
+                    check_expectation(False, f"{name} serves version {replicas.read_version(name)}")
+            time.sleep(0.2)
 
         replicas.replicas = all_replicas
         replicas.start_replicas("cde")

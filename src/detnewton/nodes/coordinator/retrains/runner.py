@@ -31,7 +31,7 @@ from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.listing import build_attempt_spec, identify_files, identify_snapshots
 from detnewton.nodes.coordinator.inputs.window import WindowListing
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
-from detnewton.nodes.coordinator.retrains.admission import AdmissionRequest, MemoryAdmission
+from detnewton.nodes.coordinator.retrains.admission import MemoryAdmission, MemoryRequest
 from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.retrains.gate_inputs import read_review_context
@@ -51,6 +51,8 @@ from detnewton.validation.ledger import (
 logger = logging.getLogger(__name__)
 
 ACTIVITY_INTERVAL_SECONDS = 0.25
+MAX_PLANS_PER_SECOND = 32
+"""How often all runners together ask whether to yield. Each plan takes time in proportion to the whole queue."""
 RENEWAL_YIELD_SECONDS = 1.0
 """The model's next retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -70,15 +72,13 @@ class RetrainRunner:
         self._driver = driver
         self._on_commit = on_commit
         self._admission = admission
-        self._admission_request = AdmissionRequest(
-            term.config.get_priority(*retrain.target), retrain.attempt.submitted_at
-        )
+        self._admission_request = MemoryRequest(term.config.get_priority(*retrain.target), retrain.attempt.submitted_at)
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
         self._error: Exception | None = None
         self._delay_time = self._first_round_time = math.inf
-        self._activity_time = -math.inf
+        self._activity_time = self._planning_time = -math.inf
         self._is_confirming = False
         self._snapshots: list[SnapshotId] = []
         self._content: RecordContent | None = None
@@ -171,7 +171,7 @@ class RetrainRunner:
         delay = self._find_delay()
         self._delay_time = math.inf if delay is None else min(self._delay_time, now)
         self._admission.set_delayed(self._admission_request, delay is not None)
-        if delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT:
+        if now < self._planning_time or (delay is None and len(self._term.state.list_running()) < MAX_RUNNING_COUNT):
             self._activity_time = now
             return None
         activity = Activity(delay, max(0.0, now - self._delay_time), max(0.0, now - self._first_round_time))
@@ -179,6 +179,7 @@ class RetrainRunner:
         if plan_commands(self._term.state, observations, self._term.config, time.time()):
             return observations
         self._activity_time = now
+        self._planning_time = now + len(self._term.state.list_running()) / MAX_PLANS_PER_SECOND
         return None
 
     async def _save_input_error(self, error: InputError) -> None:
