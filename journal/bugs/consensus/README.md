@@ -2,7 +2,10 @@
 
 - [An admission removed an eviction's barrier, and a confirmed version was lost](admission-removes-eviction-barrier.md)
 - [Suspected faults of the archive, tried on processes](archive-leads.md)
+- [A client was stranded once all its replicas had been replaced](client-never-learns-added-replicas.md)
 - [`model prune` and `retrain --cancel` failed on full disks, although the leader accepted them](client-sends-no-write-to-full-disks.md)
+- [A concurrent commit aborted `replica apply`](concurrent-commit-aborts-replica-apply.md)
+- [Hundreds of simultaneous listings starved the leader](concurrent-listings-starve-the-leader.md)
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
@@ -13,6 +16,7 @@
 - [A corrupt blob that nothing needed stayed for over 60 s](corrupt-orphan-outlasts-collection.md)
 - [A corrupt outcome file gave 404 for a published retrain](corrupt-outcome-file-answers-404.md)
 - [One corrupt `history/state` stopped all replicas](corrupt-state-adopts-uncommitted-root.md)
+- [After a corrupt `history/state`, expired records counted as missing](corrupt-state-forgets-expired-records.md)
 - [A damaged old version made its intact published revert unreadable](damaged-source-blocks-published-revert.md)
 - [A disk that is lost while another replica rejoins stops the cluster](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
@@ -39,6 +43,7 @@
 - [A missing outcome file gave 404 for a published retrain](missing-outcome-file-answers-404.md)
 - [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
+- [Moved replicas started an empty history](moved-replicas-start-empty-history.md)
 - [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
 - [A configuration that named a new replica hid a committed eviction](new-configuration-hides-eviction.md)
 - [An old disk filled the intact disks with expired records](old-disk-fills-intact-disks.md)
@@ -53,13 +58,16 @@
 - [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
 - [A learner that etcd rejected hid a voter from the start rule](rejected-learner-hides-voter.md)
 - [`replica apply` left a coefficient file on one replica](removal-leaves-one-coefficient-file.md)
+- [Under a short retention, a renewal or a candidate failed with "depends on a blob that no replica has"](renewal-depends-on-expired-blob.md)
 - [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
+- [Replacing one dead and one healthy replica of five passed through three](replacement-shrinks-five-replicas-to-three.md)
 - [Replacing every replica started an empty history](replacing-every-replica-starts-empty-history.md)
 - [A replica that awaited its removal could not restart](replica-awaiting-removal-cannot-restart.md)
 - [A change of the replicas from before a restore was accepted after it](replica-change-accepted-after-restore.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [`replica replace --address` keeps `etcd_listen_url`](replica-replace-keeps-etcd-listen-url.md)
 - [A replica's stop could wait for a background task indefinitely](replica-stop-waits-for-uncancelled-task.md)
+- [Restored replicas adopted the set of one that had kept running](restored-replicas-adopt-former-membership.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [Two disks with room for 1.8 records never saved the round](retried-commit-alternates-between-disks.md)

@@ -56,6 +56,7 @@
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
+- [Above 128 unfinished retrains, an outage of the workers slowed writes to seconds](long-queue-starves-writes.md)
 - [A lost control state releases a deleted model's label](lost-control-state-releases-label.md)
 - [After a skipped entry, the resubmission of a correction trains nothing](lost-correction-is-reported-as-published.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)

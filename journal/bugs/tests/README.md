@@ -17,3 +17,4 @@
 - [The fault checker scored rejected id models on other hours](checker-scores-rejections-on-other-hours.md)
 - [The test of a paused worker's stale allocation lost its preconditions](paused-worker-test-loses-its-preconditions.md)
 - [Twenty checks had been weakened](restored-checks.md)
+- [`grow_and_replace_replica` failed on a loaded machine](spare-replicas-start-their-own-cluster.md)
