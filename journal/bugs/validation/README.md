@@ -14,6 +14,7 @@
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [Categories that begin to determine the label look like duplicates (no fix is possible)](deterministic-categories-look-like-duplicates.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
+- [A campaign that had ended made a first window's ids look shuffled](ended-campaign-rejects-first-window.md)
 - [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
 - [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
 - [After a revert to an expired version, names without an order got healthy hours rejected](expired-revert-loses-baseline-of-unordered-names.md)
@@ -76,6 +77,7 @@
 - [A window of an id model without dense features ended in an internal error](id-window-without-dense-features.md)
 - [The range of large integers was read from another site's files](integer-range-reads-another-site.md)
 - [One invalid file in the first hour gets healthy hours rejected (open)](invalid-first-file-blocks-healthy-hours.md)
+- [After a lasting shift of one column, all columns were judged by the hour before it](lasting-shift-freezes-profiles.md)
 - [A late older hour made a retired site required again](late-older-hour-undoes-site-retirement.md)
 - [The rows of a late site entered windows without a verdict](late-site-enters-window-without-verdict.md)
 - [Clicks that are lost during a sale pass the gate (open)](lost-clicks-during-sale.md)
@@ -100,11 +102,11 @@
 - [A partial first model can mispredict the missing site (no fix is possible)](partial-first-model-mispredicts-missing-site.md)
 - [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
-- [A distant default value in under 2% of the rows passed (partly open)](rare-default-value-passes.md)
+- [A distant default value in under 2% of the rows passes (open)](rare-default-value-passes.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [A column that left the files got every later hour rejected if `features` had named it](removed-column-rejects-every-hour.md)
-- [In a window of three or more, renumbered ids counted as shuffled](renumbered-ids-count-as-shuffled.md)
+- [In a window of three or more, renumbered ids count as shuffled (open)](renumbered-ids-count-as-shuffled.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
@@ -120,7 +122,7 @@
 - [A shift that two hours shared stayed in later windows (partly open)](shift-of-two-hours-stays-in-windows.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [Shuffled click rates passed in an hour of a few hundred rows](shuffled-click-rates-pass.md)
-- [Shuffled ids passed in a first window](shuffled-ids-pass-in-first-window.md)
+- [Shuffled ids passed in a first window (partly open)](shuffled-ids-pass-in-first-window.md)
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)
 - [A site that had lost nearly all of its rows passed the gate](site-with-three-rows-passes-gate.md)
@@ -134,6 +136,7 @@
 - [`train --window` hung on an absent shard of an older snapshot](train-window-hangs-on-absent-older-shard.md)
 - [The window of `train` read another advertiser's rows](train-window-reads-another-advertiser.md)
 - [`train --window` skipped marked snapshots whose manifests had another weight](train-window-skips-snapshots-with-manifests.md)
+- [A truncated hour of click rates was published](truncated-hour-of-click-rates-passes.md)
 - [A faulty hour under `gate = false` let the same fault pass the enabled gate](ungated-hour-disables-later-checks.md)
 - [A change of units passed on two-valued and sparse columns](units-check-misses-two-valued-and-sparse-columns.md)
 - [After an upgrade, a window dropped accepted hours](upgrade-drops-accepted-hours-from-window.md)
