@@ -19,6 +19,7 @@
 - [On a root, yesterday's marker completed a half-written hour](old-root-marker-completes-unlisted-cycle.md)
 - [The previous cycle's `_SUCCESS` completes a recurring name after its first new file](previous-marker-completes-recurring-name.md)
 - [Under a recurring name, the first site to finish publishes with the other sites' old files](recurring-name-takes-old-files-of-a-late-site.md)
+- [Left-over checksums made a complete directory incomplete](stale-checksums-refuse-complete-directory.md)
 - [On a table, the schedule of a model with `label_marker` never publishes](table-schedule-ignores-label-marker.md)
 - [The files of a cycle that no retrain had listed passed as new](unlisted-cycle-passes-as-new.md)
 - [One committed file hid all staged files with UUID names](uuid-names-hide-staged-files.md)

@@ -43,6 +43,7 @@
 - [`model delete` got 409 if the model published meanwhile](deletion-is-refused-after-publication.md)
 - [A deposed leader refused a valid write with 409](deposed-leader-refuses-a-write.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
+- [Leaders resigned in turn on mirrors of the same files](equal-mirrors-cause-resignations.md)
 - [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
 - [`--files-from` takes a byte order mark for part of the first path](file-list-keeps-byte-order-mark.md)
 - [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
@@ -134,6 +135,7 @@
 - [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
+- [A healthy leader handed over to a stale follower, which published a withdrawn snapshot](stale-follower-publishes-withdrawn-snapshot.md)
 - [A leader with a stale mount never handed over](stale-mount-blocks-publication.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)

@@ -1,5 +1,6 @@
 # Bugs: the optimizer
 
+- [A constant that is added to a heavy-tailed column with nulls changes the predictions (open)](added-constant-changes-heavy-tailed-origin.md)
 - [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)

@@ -54,6 +54,7 @@
 - [An error document with status 200 ended a GCS listing](gcs-error-document-ends-listing.md)
 - [A hidden GCS object with two slashes in its name ended a listing with a traceback](gcs-name-with-two-slashes-crashes.md)
 - [Corrupt bytes loaded although the file had checksums (partly open)](hadoop-checksums-are-not-compared.md)
+- [A part with only a header made complete parts count as truncated](header-only-part-refuses-neighbours.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [`where` compared the key of Iceberg's `hour` transform as text](iceberg-hour-key-is-compared-as-text.md)
 - [An Iceberg key mixed the values of two transforms](iceberg-key-mixes-two-transforms.md)
@@ -68,6 +69,7 @@
 - [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
 - [A large page after small ones in a remote file exceeded the memory limit (partly open)](late-large-remote-page-is-not-measured.md)
 - [A condition on a letter was refused](letter-condition-is-refused.md)
+- [A lineage file was taken for a table's log](lineage-file-is-taken-for-a-table-log.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
 - [A decimal partition key beyond int64 was compared as text](long-decimal-key-is-compared-as-text.md)
@@ -79,6 +81,7 @@
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
+- [Snapshots at 12:00 and 18:00 were refused as ids](padded-hours-are-refused-as-ids.md)
 - [A marker in a table's directory `hour=9` was not found](partition-marker-is-not-found-below-hour-10.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
 - [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
@@ -115,6 +118,7 @@
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
 - [`where` refused a table's file that predates one of its columns](where-refuses-a-file-before-its-column.md)
 - [`where` refused a list of ids that was stored as string views](where-refuses-list-of-views.md)
+- [`where` compared long decimals of a CSV file as floats](where-rounds-long-decimal-text.md)
 - [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
 - [A window omitted the repeated hour of daylight saving time](window-omits-the-repeated-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)

@@ -1,8 +1,10 @@
 # Bugs: scoring and exports
 
 - [Distinct binary ids shared one coefficient](binary-ids-share-a-coefficient.md)
+- [One blank cell made padded binary text score as unseen](blank-cell-makes-padded-text-binary.md)
 - [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)
 - [A cross scored the cell 1 of a boolean column as unseen](cross-ignores-type-of-feature.md)
+- [`NA` among the integer ids of a CSV file is an id (open)](csv-na-is-an-id.md)
 - [A connection that was cut inside the headers ended `follow_models`](cut-in-headers-ends-follower.md)
 - [A damaged cache file was served as the confirmed model](damaged-cache-file-is-confirmed.md)
 - [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
@@ -15,6 +17,7 @@
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [`evaluate` refused a column that only some files had, unless training met a null in it](evaluate-refuses-absent-column.md)
+- [One file with `1` and `1.00` made the files that store integers invalid](exact-text-refuses-numeric-files.md)
 - [The exports take an `np.float32` in an object column for another id (partly open)](exports-match-float32-object-to-identifier.md)
 - [The exports scored NaN for the exact text of a float16 from 1000](exports-score-exact-float16-text-as-nan.md)
 - [The text of a float16 category scored as unseen](exports-score-float16-text-as-unseen.md)
@@ -43,8 +46,10 @@
 - [`Model` scored the masked elements of a vector](masked-vector-element-is-scored.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [A file without any id changed the text ids of the other files](null-column-changes-text-ids.md)
 - [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
+- [One row of another segment made a segment's interval 360 times as wide](other-segment-inflates-interval.md)
 - [Binary categories that differed in padding bytes were one category](padding-bytes-merge-binary-categories.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
@@ -61,16 +66,18 @@
 - [One row was refused if its scalars were struct fields and it had a list of ids](row-with-struct-and-id-list-is-refused.md)
 - [One row was refused if an id field was an element of a vector](row-with-vector-element-id-is-refused.md)
 - [`evaluate --by` split a flag's categories by the files' column types](segments-split-by-column-type.md)
+- [`served_evaluation` differed from `evaluate` if some files lacked a column](served-evaluation-fills-absent-column-with-mean.md)
 - [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
 - [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
+- [The skops export scored a nullable float32 id from 2^24](skops-scores-rounded-nullable-float.md)
 - [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
 - [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)
 - [Models of release 0.4.0 or earlier confuse or miss float categories](untyped-models-miss-float-categories.md)
 - [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
 - [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
-- [The texts `1.000` and `1` were one category](zero-decimals-merge-categories.md)
+- [The texts `1.000` and `1` are one category (open)](zero-decimals-merge-categories.md)
