@@ -53,6 +53,7 @@
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
 - [A model's former label becomes a feature 100 retrains after a label change](former-label-is-released-by-expiry.md)
 - [Frequent reverts starve a running retrain (open)](frequent-reverts-starve-retrain.md)
+- [The leadership was handed repeatedly to a replica with a wrong clock](handover-to-replica-with-wrong-clock.md)
 - [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
@@ -134,6 +135,7 @@
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
 - [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
+- [A skipped snapshot below a rejected name delayed the next hour by an interval](skipped-snapshot-uses-up-due-time.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A healthy leader handed over to a stale follower, which published a withdrawn snapshot](stale-follower-publishes-withdrawn-snapshot.md)
 - [A leader with a stale mount never handed over](stale-mount-blocks-publication.md)
