@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TypeVar
 
 from detnewton.datasets.snapshots import DataFile
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.split_reader import FileColumns, read_feature_names
@@ -92,7 +92,12 @@ def find_feature_names(
     names = max(name_lists[:voter_count], key=count_votes, default=first_names)
     unselected_names = set[str]().union(*(columns.unselected_names for columns, _ in schemas))
     id_columns = list(dict.fromkeys(column for columns, _ in schemas for column in columns.stored_id_columns))
-    return merge_columns(names, name_lists) if settings.missing else names, sorted(unselected_names), id_columns
+    names = merge_columns(names, name_lists) if settings.missing else names
+    if readable and not names:
+        columns, file = readable[0]
+        stored_names = format_names(sorted(columns.unselected_names))
+        raise InputError(f"file {file.path}: no feature is selected among the columns {stored_names}")
+    return names, sorted(unselected_names), id_columns
 
 
 def merge_id_columns(

@@ -73,7 +73,7 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
         names = [name for name in names if name in selected]
     excluded = _match_with_structs(table, table.schema.names, settings.exclude, "exclude")
     names = [name for name in names if name not in excluded]
-    if not names:
+    if not names and not settings.missing:  # With it, other files may have the features.
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
     id_names = {name for pattern in settings.ids or () for name in match_names(names, pattern)}
     list_names = {field.name for field in table.schema if pa.types.is_nested(field.type)} & id_names if id_names else ()
@@ -141,8 +141,8 @@ def narrow_settings(table: TableFile, settings: DataSettings) -> tuple[DataSetti
                     f"file {table.path}: column {name!r} is missing; {_describe_columns(table)}"
                 )
                 changes["cross"] = tuple(other for other in changes.get("cross", settings.cross or ()) if other != item)
-    if changes.get("features") == ():  # That would select every column.
-        del changes["features"]
+    if changes.get("features") == ():  # That alone would select every column.
+        changes["exclude"] = ("*",)
     return replace(settings, **changes), errors
 
 
