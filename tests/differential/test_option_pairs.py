@@ -1,0 +1,97 @@
+"""Every pair of training options and kinds of input gives the independent optimum, or its documented refusal.
+
+A hang fails by the suite's timeout. The captured output of a failed case has its commands.
+"""
+
+import numpy as np
+import pytest
+
+from tests.differential.covering_array import list_all_pairs, list_case_pairs, matches_condition
+from tests.differential.option_cases import (
+    FACTORS,
+    INEXPRESSIBLE_CONDITIONS,
+    REFUSALS,
+    generate_option_cases,
+    has_id_fields,
+    list_refusal_causes,
+)
+from tests.differential.option_inputs import build_table, generate_files, get_snapshot_name, write_input
+from tests.differential.option_oracle import CaseObjective, list_window_hours, select_training_rows
+from tests.differential.option_runs import CommandError, train_case
+
+CASES = generate_option_cases()
+TRAINED_CASES = [case for case in CASES if not list_refusal_causes(case)]
+
+
+def list_parameters(is_refused):
+    """The index of a case is the seed of its rows."""
+    return [
+        pytest.param(case, seed, id="-".join([str(seed), case["runner"], case["format"], case["dense"], *causes]))
+        for seed, case in enumerate(CASES)
+        if bool(causes := list_refusal_causes(case)) == is_refused
+    ]
+
+
+def collect_pairs(cases):
+    return {pair for case in cases for pair in list_case_pairs(case)}
+
+
+@pytest.fixture(autouse=True)
+def reject_logged_tracebacks(tmp_path, capfd):
+    """A retrain repeats an attempt that raised an internal error, so its result alone may not show one."""
+    yield
+    assert "Traceback" not in capfd.readouterr().err
+    assert [path for path in tmp_path.rglob("*.log") if b"Traceback" in path.read_bytes()] == []
+
+
+def test_every_expressible_pair_has_a_case():
+    expected_pairs = {
+        pair
+        for pair in list_all_pairs(FACTORS)
+        if not any(matches_condition(dict(pair), condition) for condition in INEXPRESSIBLE_CONDITIONS)
+    }
+    assert collect_pairs(CASES) == expected_pairs
+
+
+def test_every_pair_is_trained_unless_the_pair_itself_is_refused():
+    untrained_pairs = collect_pairs(CASES) - collect_pairs(TRAINED_CASES)
+    # Without dense features, a model has either ids, which exclude these options, or no features.
+    assert {pair for pair in untrained_pairs if not list_refusal_causes(dict(pair))} == {
+        (("dense", "none"), ("l1", 0.004)),
+        (("dense", "none"), ("standard_errors", True)),
+    }
+
+
+def test_every_refusal_has_a_case_without_another_cause():
+    assert {tuple(list_refusal_causes(case)) for case in CASES} == {(), *((cause,) for cause in REFUSALS)}
+
+
+@pytest.mark.parametrize(("case", "seed"), list_parameters(is_refused=False))
+def test_training_gives_the_independent_optimum(case, seed, tmp_path):
+    files = generate_files(case, seed)
+    write_input(case, files, tmp_path / "data")
+    model = train_case(case, seed, tmp_path / "data", tmp_path)
+
+    assert model.converged and model.coverage == 1
+    assert list(model.older_snapshots) == [get_snapshot_name(case, hour) for hour in list_window_hours(case)[1:]]
+    rows = select_training_rows(case, files)
+    objective = CaseObjective(case, rows, model)
+    optimum = objective.find_optimum()
+    gap = objective.compute_value(objective.model_point) / objective.compute_value(optimum) - 1
+    assert -1e-11 < gap <= (1e-6 if has_id_fields(case) else 1e-8)
+
+    expected_margins = objective.compute_margins(objective.model_point) - objective.sampling_offset
+    np.testing.assert_allclose(model.compute_margins(build_table(case, rows)), expected_margins, atol=1e-6)
+    if case["standard_errors"]:
+        expected_errors = objective.compute_standard_errors(optimum)
+        for name, error in zip(model.feature_names, model.standard_errors, strict=True):
+            if not name.startswith(("city=", "country=")):
+                assert error == pytest.approx(expected_errors[name], rel=0.01), name
+
+
+@pytest.mark.parametrize(("case", "seed"), list_parameters(is_refused=True))
+def test_refusal_names_its_cause(case, seed, tmp_path):
+    (cause,) = list_refusal_causes(case)
+    write_input(case, generate_files(case, seed), tmp_path / "data")
+    with pytest.raises(CommandError, match=REFUSALS[cause].message_pattern):
+        train_case(case, seed, tmp_path / "data", tmp_path)
