@@ -48,6 +48,7 @@
 - [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
 - [A default Feather file within the documented limit was refused](feather-within-documented-limit-is-refused.md)
 - [`train` refused one file of a Delta table as no partition](file-of-a-table-is-refused-as-a-partition.md)
+- [With `--missing indicator`, a file that lacked every feature was refused](file-without-any-feature-is-refused.md)
 - [One row with a future time completed a partial hour](future-row-completes-a-partial-hour.md)
 - [A GCS object with `Content-Encoding: gzip` was cut at its compressed size](gcs-content-encoding-cuts-an-object.md)
 - [A GCS endpoint without the XML API could not be listed](gcs-endpoint-without-xml-api.md)
