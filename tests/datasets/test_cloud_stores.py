@@ -97,7 +97,7 @@ def test_gcs_object_that_the_server_would_decompress_is_refused(tmp_path, name):
 
 
 @contextmanager
-def serve_gcs_listings(names, inject_fault):
+def serve_gcs_listings(names, inject_fault, has_xml_stub=False):
     """Yield the URI of `hour`. Pages have two entries. `inject_fault(api, start)` returns an error page's status."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -108,7 +108,7 @@ def serve_gcs_listings(names, inject_fault):
             keys = [name for name in names if name.startswith(prefix) and name > query.get("start-after", "")]
             if query.get("delimiter"):
                 keys = [prefix + "".join(key[len(prefix) :].partition("/")[:2]) for key in keys]
-            keys = sorted(set(keys))
+            keys = [] if has_xml_stub and api == "xml" else sorted(set(keys))
             page, token = keys[start : start + 2], str(start + 2) if start + 2 < len(keys) else ""
             objects, prefixes = [key for key in page if key in names], [key for key in page if key not in names]
             status = inject_fault(api, start) if api == "xml" or url.path.endswith("/o") else 404
@@ -269,6 +269,12 @@ def test_gcs_listing_fails_if_its_check_gets_an_error_document_too():
         pytest.raises(DataUnavailableError, match="is incomplete"),
     ):
         find_files(uri)
+
+
+def test_gcs_endpoint_whose_xml_api_lists_nothing_is_listed():
+    names = [f"hour/{index}.csv" for index in range(4)]
+    with serve_gcs_listings(names, lambda *_: None, has_xml_stub=True) as uri:
+        assert len(find_files(uri)) == len(names)
 
 
 def test_gcs_outage_ends_after_the_default_retry_limit(monkeypatch):

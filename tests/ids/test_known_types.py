@@ -1,4 +1,4 @@
-"""Open bugs of column types: other files of a window change which of the newest hour's texts are equal."""
+"""Other files of a window must not change which of the newest hour's texts are equal."""
 
 import numpy as np
 import pyarrow as pa
@@ -8,13 +8,19 @@ from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import encode_table, train_model, write_files
 
 
-@expect_known_issue("a binary or boolean type takes precedence over text")
 @pytest.mark.parametrize(
     ("option", "older", "newest", "cells", "expected"),
     [
         ("--ids", [b"US ", b"DE ", b"GBR"], ["US ", "DE ", "GBR"], ["US ", "US"], True),
         ("--ids", [True, False, True], ["007", "a", "7"], ["007", "7"], False),
-        ("--categorical", [b"US ", b"M\x1aX", b"GBR"], [b"US ", b"DE ", b"GBR"], ["US ", "US"], True),
+        pytest.param(
+            "--categorical",
+            [b"US ", b"M\x1aX", b"GBR"],
+            [b"US ", b"DE ", b"GBR"],
+            ["US ", "US"],
+            True,
+            marks=expect_known_issue("one category with a control byte makes the column binary"),
+        ),
     ],
     ids=["binary", "boolean", "control_byte"],
 )

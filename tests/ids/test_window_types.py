@@ -16,7 +16,7 @@ UUIDS = [uuid.UUID(int=value << 100) for value in (0xABC, 0xDEF)]
     [
         (pa.array([True, False]), pa.array([1, 0])),
         (pa.array([value.bytes for value in UUIDS], pa.binary(16)), pa.array([value.hex.upper() for value in UUIDS])),
-        (pa.array([b"\x01\x00", b"\x00\x01"]), pa.array(["\x01\x00", "\x00\x01"])),
+        (pa.array([b"\x01a", b"\x02a"]), pa.array(["\x01a", "\x02a"])),
     ],
     ids=["boolean", "uuid", "binary"],
 )

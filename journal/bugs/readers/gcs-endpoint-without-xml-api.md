@@ -10,3 +10,7 @@ A first version also fell back after a 404 for a later page, which hid a cut lis
 **Test.** `test_gcs_endpoint_without_the_xml_api_is_listed` in `tests/datasets/test_cloud_stores.py`.
 
 **Cost.** Two recursive listings on such an endpoint. Not measured.
+
+**A stub of that API.** Requiring a known object in each check then refused an emulator whose XML API lists every bucket as empty. Taking any empty answer for a stub
+accepted error documents again, which obstore reports alike. So for an overridden endpoint, one plain request shows which of the two it is
+(`test_gcs_endpoint_whose_xml_api_lists_nothing_is_listed`).

@@ -10,6 +10,9 @@ rows were published.
 **Fix.** A worker states its age by its monotonic clock at each handshake, and a relay adds the time since. Wall clocks decide only between
 starts within 1 s, on which hubs could otherwise disagree, and for nodes of release 0.5.0.
 
+**Incomplete at first.** The reproduction still failed in one run, when both processes started within that second (inferred). Wall clocks now decide
+only if they too put the starts within 2 s.
+
 **Tests.** `test_later_process_takes_the_name_from_one_whose_clock_was_ahead` in `tests/nodes/transport/test_names.py`.
 
 **Cost.** One optional query parameter, and one optional field of `WorkerJoined`.

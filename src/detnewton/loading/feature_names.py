@@ -6,13 +6,15 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.loading.encoding_advice import explain_error
 from detnewton.loading.split_reader import FileColumns, read_feature_names
 from detnewton.model.cell_text import fold_name
-from detnewton.model.id_types import StoredIdColumn
+from detnewton.model.id_types import IdType, StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.column_patterns import merge_columns
 from detnewton.objective.id_fields import TYPE_PRECEDENCE
@@ -109,7 +111,15 @@ def merge_id_columns(
     such a column does not override the type of the others.
     """
     declarations = _find_id_declarations(older_files, settings) if id_columns else {}
-    columns = list(dict.fromkeys([*id_columns, *declarations]))
+    # The rules of binary and boolean ids would change which of the newest snapshot's texts are equal.
+    typed_names = {fold_name(item.name) for item in id_columns if item.id_type is not IdType.TEXT}
+    older = (
+        replace(item, id_type=IdType.TEXT)
+        if item.id_type in (IdType.BINARY, IdType.NUMBER) and fold_name(item.name) not in typed_names
+        else item
+        for item in declarations
+    )
+    columns = list(dict.fromkeys([*id_columns, *older]))
     types = {(fold_name(column.name), column.id_type) for column in columns}
     type_counts = Counter(name for name, _ in types)
     overriding = [item for item in columns if item.id_type in TYPE_PRECEDENCE and type_counts[fold_name(item.name)] > 1]

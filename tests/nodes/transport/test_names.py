@@ -62,7 +62,8 @@ async def test_later_process_holds_the_name_until_it_stops(network, caplog, name
 
 
 @pytest.mark.parametrize("paths", [(None, None), ("r0", "r0"), ("r0", "r1"), (None, "r0"), ("r0", None)])
-async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(network, monkeypatch, paths):
+@pytest.mark.parametrize("age_seconds", [600, 0.7])
+async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(network, monkeypatch, paths, age_seconds):
     replica, name = await network.start_replica(), "shard-0"
     urls = {relay: network.start_relay(relay, [replica.url])[0] for relay in ("r0", "r1")}
     replica.hub.set_assignment(build_assignment())
@@ -71,8 +72,10 @@ async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(netwo
     def start_process(relay):
         return network.start_scripted_worker(name, [] if relay else [replica.url], [urls[relay]] if relay else [])
 
-    clocks = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9, monotonic=lambda: time.monotonic() - 600)
-    with monkeypatch.context() as patch:  # It started 10 minutes ago, with its wall clock 1 hour ahead.
+    clocks = SimpleNamespace(
+        time_ns=lambda: time.time_ns() + 3600 * 10**9, monotonic=lambda: time.monotonic() - age_seconds
+    )
+    with monkeypatch.context() as patch:  # It started `age_seconds` ago, with its wall clock 1 hour ahead.
         patch.setattr(dialer, "time", clocks)
         earlier = start_process(paths[0])
     await wait_until_async(lambda: earlier.allocation)

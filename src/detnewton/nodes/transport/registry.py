@@ -92,11 +92,21 @@ class _Process:
     """The source of its latest submission."""
 
     def is_later_than(self, other: "_Process") -> bool:
-        """Hubs could disagree on start times that differ by less than a message's delay, so wall clocks order those."""
-        difference = 0.0 if self.start_time is None or other.start_time is None else self.start_time - other.start_time
-        if abs(difference) > _START_TIME_TOLERANCE_SECONDS:
-            return difference > 0
+        """Hubs could disagree on start times that differ by less than a message's delay, so wall clocks order those.
+
+        They do not if they contradict that closeness, because one of them is then wrong.
+        """
+        if self.start_time is not None and other.start_time is not None:
+            difference, wall_difference = self.start_time - other.start_time, self._wall_time - other._wall_time
+            if max(abs(difference), abs(wall_difference) / 2) > _START_TIME_TOLERANCE_SECONDS:
+                return difference > 0
         return self.join.process_id > other.join.process_id
+
+    @property
+    def _wall_time(self) -> float:
+        """Of the start, by the worker's clock. `process_id` begins with it, in nanoseconds."""
+        digits = self.join.process_id[:20]
+        return int(digits) / 1e9 if digits.isdecimal() else 0.0
 
     def get_subscribed_routes(self) -> list[Connection]:
         return [route for route in self.routes if route.is_subscribed and route not in self.standby_relays]

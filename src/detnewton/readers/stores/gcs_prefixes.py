@@ -3,10 +3,12 @@
 import posixpath
 import re
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from typing import TYPE_CHECKING
 from urllib.parse import SplitResult, parse_qsl
+from urllib.request import urlopen
+from xml.etree import ElementTree
 
 import obstore
 
@@ -14,6 +16,7 @@ if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import GCSConfig
 
+_TIMEOUT_SECONDS = 10
 _MAX_REQUEST_COUNT = 4
 """For the end of one listing. A directory that is being written may have a newer object in every response."""
 
@@ -28,10 +31,12 @@ class PrefixLister:
     def __init__(self, uri: SplitResult) -> None:
         """Send no request. Raise `NotImplementedError` if obstore cannot read the credentials, as of a federation."""
         self._has_answered = False
+        self._emulator_url: str | None = None
         options = dict(parse_qsl(uri.query))
         config: GCSConfig = {"skip_signature": uri.username == "anonymous"}
         if endpoint := options.get("endpoint_override"):
             config["base_url"] = f"{options.get('scheme', 'https')}://{endpoint}"
+            self._emulator_url = f"{config['base_url']}/{uri.netloc.rpartition('@')[2]}?list-type=2"
         try:
             self._store = obstore.store.GCSStore(
                 uri.netloc.rpartition("@")[2],
@@ -41,6 +46,15 @@ class PrefixLister:
             )
         except obstore.exceptions.BaseError as error:
             raise NotImplementedError(str(error)) from None
+
+    def is_stub(self) -> bool:
+        """Return whether an overridden endpoint lists its bucket as empty. obstore reports an error document so too."""
+        if self._emulator_url is None:
+            return False
+        with suppress(OSError, ElementTree.ParseError), urlopen(self._emulator_url, timeout=_TIMEOUT_SECONDS) as page:
+            root = ElementTree.parse(page).getroot()
+            return root.tag.endswith("ListBucketResult") and root.find("{*}Contents") is None
+        return False
 
     def list_children(self, path: str) -> tuple[list[str], list[str]]:
         """Return the names of the subdirectories, and of the non-empty objects. `path` starts with the bucket."""

@@ -171,6 +171,8 @@ class _GcsStore(_ArrowStore):
             omitted_paths = None if later_paths is None else list(filterfalse(is_listed, [*object_names, *later_paths]))
             if omitted_paths == []:
                 return tree
+        if omitted_paths is None and lister.is_stub():
+            raise NotImplementedError("the endpoint's XML API lists no object at all")
         cause = f"it omits {omitted_paths[0]}" if omitted_paths else f"the request that checks it omits {last_name}"
         raise ConnectionError(f"the listing of {path} is incomplete: {cause}")
 
