@@ -24,7 +24,9 @@ def describe_omitted_sites(suspended_sites: list[str]) -> str:
 
 def _describe_retrains(model: ModelStatus) -> str:
     state = "cancelled" if model.is_retrain_cancelled else model.retrain_state or "-"
-    has_earlier_failure = model.unpublished_retrain_id not in (None, model.retrain_id)
+    has_earlier_failure = model.unpublished_retrain_id and (
+        model.unpublished_retrain_id != model.retrain_id or model.is_retrain_cancelled
+    )
     return f"{model.unpublished_retrain_state}, then {state}" if has_earlier_failure else state
 
 

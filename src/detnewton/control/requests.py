@@ -113,10 +113,16 @@ def build_retrain(draft: StateDraft, request: TrainingRequest, origin: Origin) -
         cancelled_revision = draft.state.get_model(request.model).expired_cancellations.get(retrain_id, 0)
         return replace(retrain, cancelled_revision=cancelled_revision, is_resubmitted=bool(cancelled_revision))
     result, number = previous.converged_attempt, previous.attempt_count + 1
+    last, failure = previous.attempt, previous.failure
+    if last is result:
+        failure = None
+    elif last.has_own_outcome and last.origin is not Origin.RETURNED_DATA:
+        failure = replace(last, rounds=[])
     return replace(
         retrain,
         attempt=replace(attempt, number=number, is_follow_up=bool(result and result.shard_errors)),
         result=result,
+        failure=failure,
         attempt_count=number,
         attempt_offset=previous.attempt_offset,
         is_resubmitted=True,
@@ -262,7 +268,9 @@ def start_follow_up(draft: StateDraft, command: StartFollowUp) -> None:
     assert partial.attempt.files is not None
     new = build_retrain(draft, partial.request, Origin.RETURNED_DATA)
     draft.advance_revision()
-    retrain = draft.update_retrain(partial.id, attempt=new.attempt, result=new.result, attempt_count=new.attempt_count)
+    retrain = draft.update_retrain(
+        partial.id, attempt=new.attempt, result=new.result, failure=new.failure, attempt_count=new.attempt_count
+    )
     apply_listing(draft, retrain, partial.attempt.files)
 
 

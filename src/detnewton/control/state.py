@@ -170,6 +170,11 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     lacks_coefficients: bool = False
     """A request has found its model's coefficient file pruned or lost, so it answers no repetition."""
 
+    @property
+    def has_own_outcome(self) -> bool:
+        """It has finished, and no cancellation, pause or newer snapshot has ended it."""
+        return self.state in FINISHED_STATES and self.interruption in (None, Interruption.LOWER_COVERAGE)
+
 
 class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     id: str
@@ -178,6 +183,8 @@ class Retrain(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The one that the API reports."""
     result: Attempt | None = None
     """The last attempt before `attempt` that ended with a converged model."""
+    failure: Attempt | None = None
+    """The last attempt between `result` and `attempt` that failed and `has_own_outcome`, without its rounds."""
     attempt_count: int = 1
     """The highest `Attempt.number` so far."""
     attempt_offset: int = 0

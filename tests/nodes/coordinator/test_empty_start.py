@@ -71,7 +71,7 @@ def test_single_replica_needs_the_data_directory_of_its_former_machine(create_de
     command = [*COMMAND, "coordinator", "--config", deployment.config_path, "--name", "replica-0"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=30)
     assert result.returncode != 0
-    assert REFUSAL in result.stderr
+    assert REFUSAL in result.stderr and "--force-recovery" in result.stderr
     assert not data_directory.exists()
 
     shutil.copytree(tmp_path / "former-machine", data_directory)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.control.commands import FailAttempt, SetSchedule
 from detnewton.formats.reports import Outcome, RetrainState
-from detnewton.nodes.coordinator.reporting.status import compute_max_age_seconds
+from detnewton.nodes.coordinator.reporting.status import _find_last_outcome, compute_max_age_seconds
 from tests.control.world import CONFIG, World
 
 FAILED = Outcome(state=RetrainState.FAILED, reason="corrupt")
@@ -23,6 +23,24 @@ def test_override_or_promotion_keeps_only_the_failure_of_a_newer_hour(state, fai
     assert (model.last_outcome, model.publication.version) == (expected, world.version)
     if expected == RetrainState.FAILED:
         assert model.last_retrain_id == failed_id and failed_id in world.state.retrains
+
+
+@pytest.mark.parametrize(
+    "states", [("rejected",), ("failed",), ("rejected", "failed"), ("failed", "rejected"), ("failed", "published")]
+)
+def test_cancelled_resubmissions_keep_the_last_outcome_of_their_snapshot(states):
+    world = World()
+    for state in states:
+        world.now += 1
+        assert world.write_files("hour-1") and world.submit("hour-1") and world.finish(RetrainState(state))
+    for _ in range(2):
+        world.now += 1
+        assert world.write_files("hour-1") and (retrain_id := world.submit("hour-1"))
+        assert _find_last_outcome(world.state, "default", None)[1] == states[-1]
+        assert world.cancel()
+        world.fail_over()
+        retrain, outcome = _find_last_outcome(world.state, "default", None)
+        assert (retrain.id, retrain.attempt.state, outcome) == (retrain_id, states[-1], states[-1])
 
 
 def test_pause_keeps_the_interval_by_which_a_model_is_stale():

@@ -160,6 +160,16 @@ def test_later_retrain_without_a_result_hides_no_rejection(start_cluster, tmp_pa
     assert [problem.retrain_id for problem in client.get_status().problems] == [rejected.id]
     assert 'detnewton_last_retrain_state{state="rejected"} 1.0' in read_metrics(cluster)
 
+    cluster.kill_node("worker-0")
+    write_columns(tmp_path / "data/hour-2/part.parquet", columns)
+    assert client.cancel_retrain(client.submit_retrain("hour-2")).id == rejected.id
+    (problem,) = [problem for problem in client.get_status().problems if problem.retrain_id == rejected.id]
+    assert "was rejected" in problem.message and "override" not in str(problem.actions)
+    assert 'detnewton_last_retrain_state{state="rejected"} 1.0' in read_metrics(cluster)
+    assert "rejected, then cancelled" in read_output(cluster, "model", "list", "--all")
+    open_dashboard(page, cluster)
+    expect(get_retrain_cell(page)).to_have_text("rejected then cancelled")
+
 
 def test_cancellation_and_pause_have_one_state_and_are_no_problem(start_cluster, tmp_path, page):
     cluster = start_with_snapshot(start_cluster, tmp_path)

@@ -32,8 +32,8 @@ def check_empty_start(membership: Membership, predecessors: set[str], replaced_n
     if len(moved_names) >= compute_majority(len(membership.replicas)):
         raise HistoryUnavailableError(
             f"no data found, and this deployment's history may be on the former machine of {', '.join(moved_names)}: "
-            "copy the data directory from there while the replica is stopped, or restore a backup. For a new "
-            "deployment, run `detnewton init`"
+            "copy the data directory from there while the replica is stopped, or restore a backup. If this "
+            "deployment has never been started, pass --force-recovery once"
         )
 
 

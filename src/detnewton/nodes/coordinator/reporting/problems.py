@@ -205,6 +205,8 @@ def _check_last_retrain(model: ModelStatus, retrain: Retrain, resubmission: Acti
             Action(f"If the data is wrong, repair it and {resubmission.text}", resubmission.command),
             Action("If the change is real, publish the model:", _join_command("model", "override", retrain.id)),
         ]
+        if attempt is retrain.result:  # A cancelled attempt has replaced it, and an override needs the current one.
+            del actions[1]
         if attempt.shard_errors:
             cause += f"; it lacked {list_names(list(attempt.shard_errors))}"
             actions[0] = Action(f"Once the missing data has returned, {resubmission.text}", resubmission.command)

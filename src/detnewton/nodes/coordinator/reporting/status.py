@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -242,11 +243,19 @@ async def _read_stored_view(replica: Replica) -> StoredView:
     return view
 
 
-def _find_last_finished(control: ClusterState, name: str, *interruptions: Interruption | None) -> Retrain | None:
-    """Return the last finished one among the publishing retrains of model `name` that have one of `interruptions`."""
-    retrains = (item for item in control.retrains.values() if item.target == (name, True) and item.is_finished)
-    matches = (item for item in retrains if item.attempt.interruption in interruptions)
+def _find_last_paused(control: ClusterState, name: str) -> Retrain | None:
+    """Return the last publishing retrain of model `name` that a pause has ended."""
+    retrains = (item for item in control.retrains.values() if item.target == (name, True))
+    matches = (item for item in retrains if item.attempt.interruption is Interruption.PAUSED)
     return max(matches, key=_get_finish_time, default=None)
+
+
+def _list_own_outcomes(control: ClusterState, name: str) -> Iterator[Retrain]:
+    """Yield each publishing retrain of model `name`, with the last attempt that `has_own_outcome` as its `attempt`."""
+    for retrain in control.retrains.values():
+        attempts = (retrain.attempt, retrain.failure, retrain.result) if retrain.target == (name, True) else ()
+        if attempt := next((item for item in attempts if item and item.has_own_outcome), None):
+            yield replace(retrain, attempt=attempt)
 
 
 def _get_finish_time(retrain: Retrain) -> float:
@@ -259,11 +268,12 @@ def _find_last_outcome(
     """Return the model's last finished retrain and its outcome. A cancellation is no failure, and hides none."""
     model = control.get_model(name)
     last = control.retrains.get(model.last_retrain_id)
-    if last is None or last.attempt.interruption not in _CANCELLATIONS:
+    is_resumed = last and last.cancelled_revision and not last.is_finished and model.last_outcome is RetrainState.FAILED
+    if last is None or not (is_resumed or last.attempt.interruption in _CANCELLATIONS):
         return last, model.last_outcome
-    earlier = _find_last_finished(control, name, None, Interruption.LOWER_COVERAGE)
+    earlier = max(_list_own_outcomes(control, name), key=_get_finish_time, default=None)
     if earlier and _get_finish_time(earlier) > (published.committed_at if published else 0.0):
-        return earlier, earlier.attempt.state
+        return earlier if control.retrains[earlier.id].is_finished else None, earlier.attempt.state
     return None, RetrainState.PUBLISHED if published else None
 
 
@@ -361,7 +371,7 @@ def _describe_models(replica: Replica, stored: StoredView, live: LiveState | Non
     for name in stored.published:
         model = _describe_model(replica, stored, control, name)
         reported = control.retrains.get(control.get_model(name).last_retrain_id)
-        finished = filter(None, (reported, _find_last_finished(control, name, Interruption.PAUSED)))
+        finished = filter(None, (reported, _find_last_paused(control, name)))
         if retrain := first_retrains.get((name, True)) or max(finished, key=_get_finish_time, default=None):
             state, is_cancelled = (
                 _derive_state(replica, retrain, live)[0],

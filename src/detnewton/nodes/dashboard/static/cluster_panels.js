@@ -114,7 +114,7 @@ function describeRetrains(model) {
   if (!id) return "–";
   const createStateLink = (retrain, state) => createLink({ model: name, retrain }, createBadge(state));
   const state = describeRetrainState({ state: model.retrain_state, is_cancelled: model.is_retrain_cancelled });
-  const hasEarlierFailure = Boolean(unpublishedId) && unpublishedId !== id;
+  const hasEarlierFailure = Boolean(unpublishedId) && (unpublishedId !== id || model.is_retrain_cancelled);
   return [
     hasEarlierFailure && [createStateLink(unpublishedId, model.unpublished_retrain_state), " then "],
     createStateLink(id, state),
