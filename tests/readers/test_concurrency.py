@@ -29,7 +29,7 @@ def count_repeated_loads(hours, memory_limit, loaded_chunks):
     """Return the chunks that two further rounds load, and the estimate after round 1."""
     pipeline = SplitPipeline(memory_limit, 1, lambda: None)
     read_scans(pipeline, open_slots(pipeline, hours))
-    estimate = pipeline.estimate_retrain_count()
+    estimate = min(pipeline.estimate_retrain_counts().values())
     loaded_chunks.clear()
     for _ in range(2):
         read_scans(pipeline, [pipeline.start_scan(range(FILE_COUNT), slot=slot) for slot in hours])
@@ -64,4 +64,22 @@ def test_id_vectors_limit_the_count(tmp_path, vector_byte_count, expected):
     """Each model takes twice its vectors, and all of them up to 3/4 of the limit."""
     pipeline, hours = SplitPipeline(10**9, 1, lambda: None), dict.fromkeys("abcd", write_hour(tmp_path, 0, 10)[0])
     read_scans(pipeline, open_slots(pipeline, hours, vector_byte_count=vector_byte_count))
-    assert pipeline.estimate_retrain_count() == expected
+    assert pipeline.estimate_retrain_counts() == dict.fromkeys("abcd", expected)
+
+
+@pytest.mark.parametrize(("large_count", "expected"), [(1, 0), (2, 1)])
+def test_small_retrain_has_no_limit_beside_any_large_ones(tmp_path, large_count, expected):
+    pipeline, (sources, _) = SplitPipeline(10**9, 1, lambda: None), write_hour(tmp_path, 0, 10)
+    large_slots = dict.fromkeys("ab"[:large_count], sources)
+    read_scans(pipeline, open_slots(pipeline, large_slots, vector_byte_count=4 * 10**8))
+    read_scans(pipeline, open_slots(pipeline, {"small": sources}))
+    assert pipeline.estimate_retrain_counts() == dict.fromkeys(large_slots, expected)
+
+
+def test_small_matrices_fit_beside_a_model_that_exceeds_its_share(tmp_path):
+    """The rows of slot `narrow` exceed 1/16 of the limit."""
+    pipeline = SplitPipeline(4 * 10**6, 1, lambda: None)
+    for hour, (slot, byte_count) in enumerate([("large", 18 * 10**5), ("narrow", 1000)]):
+        hours = {slot: write_hour(tmp_path, hour, 10)[0]}
+        read_scans(pipeline, open_slots(pipeline, hours, vector_byte_count=byte_count))
+    assert pipeline.estimate_retrain_counts() == {"large": 2, "narrow": 2}

@@ -50,6 +50,12 @@ def estimate_model_bytes(allocations: Collection[SlotAllocation], thread_count: 
     return estimate_matrix_bytes(retrains, thread_count) + vector_byte_count
 
 
+def estimate_added_bytes(allocation: SlotAllocation) -> int:
+    """Return what the matrices and the id vectors of `allocation` add to those of a larger one."""
+    matrix_byte_count = _count_bytes(allocation.columns, _CONCURRENT_MATRIX_COUNT) if allocation.columns else 0
+    return matrix_byte_count + _VECTOR_FACTOR * allocation.vector_byte_count
+
+
 def _count_min_bytes(columns: ColumnKey, has_local_steps: bool) -> int:
     return _count_bytes(columns, _MIN_MATRIX_COUNT if has_local_steps else _MIN_POOLED_MATRIX_COUNT)
 

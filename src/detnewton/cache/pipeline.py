@@ -21,7 +21,7 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.cache.compaction import Compactor
-from detnewton.cache.concurrency import estimate_retrain_count
+from detnewton.cache.concurrency import estimate_retrain_counts
 from detnewton.cache.eviction import evict_chunks, evict_own_chunks
 from detnewton.cache.matrix_memory import (
     MAX_MATRIX_SHARE,
@@ -389,11 +389,11 @@ class SplitPipeline:
         with self._condition:
             return 0 if self._get_allocation(slot).rows_per_byte is None else self.estimate_capacity(slot)
 
-    def estimate_retrain_count(self) -> int:
-        """Return how many retrains like the running ones fit in memory together, or 0 if that is unknown."""
+    def estimate_retrain_counts(self) -> dict[str, int]:
+        """Return how many retrains like the running ones fit in memory together, for each slot that counts as one."""
         with self._condition:
             allocations = [item for item in self._allocations.values() if item.is_open and item.slot]
-            return estimate_retrain_count(allocations, self.memory_limit, self._reserve_byte_count, self.thread_count)
+            return estimate_retrain_counts(allocations, self.memory_limit, self._reserve_byte_count, self.thread_count)
 
     def estimate_row_count(self, indices: Iterable[int], slot: str = "") -> int:
         """Return the selected rows that a scan of these splits receives. For unloaded ones, it follows from bytes."""

@@ -1,6 +1,7 @@
 """Only as many retrains run as the workers' memory holds. None starves, and a delayed one blocks no other."""
 
 import asyncio
+import itertools
 import random
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
@@ -27,12 +28,18 @@ class Retrains:
         self.admission, self.requests, self._stacks = admission, {}, {}
 
     async def open_request(self, number, priority=0):
-        self.requests[number], self._stacks[number] = MemoryRequest(priority, number), AsyncExitStack()
+        self.requests[number] = MemoryRequest(str(number), (str(number), True), priority, number)
+        self._stacks[number] = AsyncExitStack()
         await self._stacks[number].enter_async_context(self.admission.open_request(self.requests[number]))
 
     async def close_request(self, number):
         del self.requests[number]
         await self._stacks.pop(number).aclose()
+
+    def record_limit(self, count):
+        """A worker reports on every admitted retrain."""
+        for request in [item for item in self.requests.values() if item.is_admitted.is_set()]:
+            self.admission.record_limit("a", request.retrain_id, count)
 
     async def list_running(self):
         while revoked := [(number, item.priority) for number, item in self.requests.items() if item.is_revoked]:
@@ -54,10 +61,10 @@ async def test_smallest_limit_of_a_connected_worker_applies():
     retrains = await open_requests(6, drivers.admission)
     assert await retrains.list_running() == list(range(6))
     with drivers.open_driver("default") as driver:
-        driver.machine = SimpleNamespace(assignment=SimpleNamespace(retrain_id="id"))
-        for worker, count in ("a", 4), ("b", 2), ("b", 0):
+        for (worker, count), key in itertools.product([("a", 4), ("b", 2), ("b", 0)], "012345"):
+            driver.machine = SimpleNamespace(assignment=SimpleNamespace(retrain_id=key))
             drivers.deliver_message(
-                WorkerProgress(retrain_id="id", worker=worker, request_digest="", max_retrain_count=count)
+                WorkerProgress(retrain_id=key, worker=worker, request_digest="", max_retrain_count=count)
             )
     assert await retrains.list_running() == [0, 1]
     drivers.disconnect_worker(WorkerIdentity("b", "site"))
@@ -66,22 +73,60 @@ async def test_smallest_limit_of_a_connected_worker_applies():
 
 async def test_delayed_retrain_blocks_no_other_and_higher_priority_preempts():
     retrains = await open_requests(3)
-    retrains.admission.record_limit("a", 1)
+    retrains.record_limit(1)
     assert await retrains.list_running() == [0]
     retrains.admission.set_delayed(retrains.requests[0], True)
     assert await retrains.list_running() == [1]
     retrains.admission.set_delayed(retrains.requests[0], False)
+    assert await retrains.list_running() == [0, 1]
+    retrains.admission.record_saved_round(retrains.requests[0])
     assert await retrains.list_running() == [0]
     await retrains.open_request(3, priority=1)
+    retrains.record_limit(1)
     assert await retrains.list_running() == [3]
+
+
+async def test_retrain_without_a_reported_limit_runs_beside_the_limited_ones():
+    retrains = await open_requests(2)
+    retrains.record_limit(1)
+    await retrains.open_request(2)
+    await retrains.open_request(3, priority=1)
+    assert await retrains.list_running() == [0, 2, 3]
+
+
+async def test_retry_revokes_no_other_retrain_until_it_has_saved_a_round():
+    retrains = await open_requests(1)
+    await retrains.open_request(number := 1, priority := 1)
+    retrains.record_limit(1)
+    assert await retrains.list_running() == [number]
+    for _ in range(3):
+        await retrains.close_request(number)
+        await retrains.open_request(number, priority)
+        retrains.record_limit(1)
+        assert await retrains.list_running() == [0, 1]
+    for is_delayed in True, False:
+        retrains.admission.set_delayed(retrains.requests[0], is_delayed)
+    assert await retrains.list_running() == [0, 1]
+    retrains.admission.record_saved_round(retrains.requests[number])
+    assert await retrains.list_running() == [number]
+
+
+async def test_limit_of_one_is_measured_again_when_a_retrain_ends():
+    retrains = await open_requests(4)
+    retrains.record_limit(1)
+    assert await retrains.list_running() == [0]
+    await retrains.close_request(0)
+    assert await retrains.list_running() == [1, 2]
 
 
 async def test_limit_ends_with_the_retrains_that_it_was_measured_on():
     retrains = await open_requests(2)
-    retrains.admission.record_limit("a", 1)
+    retrains.record_limit(1)
     for number in range(2):
         await retrains.close_request(number)
-    assert await (await open_requests(3, retrains.admission)).list_running() == [0, 1, 2]
+    for number in range(2, 5):
+        await retrains.open_request(number)
+    assert await retrains.list_running() == [2, 3, 4]
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -89,7 +134,7 @@ async def test_generated_limits_and_delays_never_suspend_the_earliest_running_re
     generator, retrains = random.Random(seed), await open_requests(30)
     for number in range(30, 230):
         earliest = min(await retrains.list_running(), default=None)
-        retrains.admission.record_limit("a", limit := generator.randint(1, 25))
+        retrains.record_limit(limit := generator.randint(1, 25))
         running = await retrains.list_running()
         undelayed = [key for key, item in retrains.requests.items() if not item.is_delayed]
         assert min(0.9 * limit, len(undelayed)) <= len(running) <= limit
@@ -98,6 +143,7 @@ async def test_generated_limits_and_delays_never_suspend_the_earliest_running_re
         request = retrains.requests[key := generator.choice(admitted)]
         if generator.random() < 0.5:
             retrains.admission.set_delayed(request, not request.is_delayed)
+            retrains.admission.record_saved_round(request)
         else:
             await retrains.close_request(key)
             await retrains.open_request(number)
@@ -125,7 +171,8 @@ async def test_runner_leaves_the_workers_until_another_retrain_has_ended(deploym
         attempts = [tasks.create_task(run_attempt(term.state.retrains[key])) for key in (first, second)]
         await wait_until_async(lambda: len(machine_ids) == 2)
 
-        drivers.admission.record_limit("worker", 1)
+        for retrain_id in first, second:
+            drivers.admission.record_limit("worker", retrain_id, 1)
 
         await wait_until_async(lambda: machine_ids == [first] and runners[second].get_progress())
         progress = runners[second].get_progress()

@@ -64,7 +64,9 @@ class WorkerService:
         self._refresh: SummaryRefresh | None = None
         self._idle_start_byte_count = 0
         """`SplitPipeline.read_byte_count` at the last change of an assignment."""
-        self._max_retrain_count, self._retrain_count_time = 0, -math.inf
+        self._max_retrain_counts: dict[str, int] = {}
+        """By slot."""
+        self._retrain_count_time = -math.inf
 
     @property
     def _is_assigned(self) -> bool:
@@ -134,8 +136,10 @@ class WorkerService:
     def _send_slot_message(self, message: WorkerMessage, is_repeat: bool) -> None:
         if isinstance(message, WorkerProgress):
             if (now := self._loop.time()) >= self._retrain_count_time + _RETRAIN_COUNT_SECONDS:
-                self._max_retrain_count, self._retrain_count_time = self._pipeline.estimate_retrain_count(), now
-            message = msgspec.structs.replace(message, max_retrain_count=self._max_retrain_count)
+                self._max_retrain_counts, self._retrain_count_time = self._pipeline.estimate_retrain_counts(), now
+            names = (name for name, slot in self._slots.items() if slot.has_retrain(message.retrain_id))
+            count = max((self._max_retrain_counts.get(name, 0) for name in names), default=0)
+            message = msgspec.structs.replace(message, max_retrain_count=count)
         self.uplink.send_message(message, is_repeat)
 
     def _get_slot(self, name: str) -> WorkerSlot:

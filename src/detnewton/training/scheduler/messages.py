@@ -205,7 +205,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     is_leaving: bool = False
     """It has received SIGTERM, and answers only until its notice period ends."""
     max_retrain_count: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """How many retrains like the running ones its memory holds at once. 0 if that is unknown."""
+    """How many retrains like the running ones its memory holds at once. 0 if that is unknown, or this one is small."""
 
 
 def apply_fingerprints(split: Split, fingerprints: list[str] | None) -> Split:

@@ -1,6 +1,6 @@
 """Lets only as many retrains use the workers as their memory holds. One leader decides, so all workers agree.
 
-Until a worker reports a limit, every retrain is admitted.
+A retrain is admitted until a worker reports a limit for it, because only a running one can be measured.
 """
 
 import asyncio
@@ -14,6 +14,8 @@ _HYSTERESIS_SHARE = 0.1
 
 @dataclass(eq=False)
 class MemoryRequest:
+    retrain_id: str
+    target: tuple[str, bool]
     priority: int
     submitted_at: float
     is_admitted: asyncio.Event = field(default_factory=asyncio.Event)
@@ -21,6 +23,14 @@ class MemoryRequest:
     """Its attempt must leave the workers. It resumes from its last saved round, with a new request."""
     is_delayed: bool = False
     """It waits for data or for workers, so it does not count towards the limit."""
+    delay_count: int = 0
+    """Its delays and retries since its last saved round. They may never end, so it revokes no request with fewer."""
+    is_limited: bool = False
+    """A worker has reported a limit for it."""
+
+    @property
+    def is_counted(self) -> bool:
+        return self.is_limited and not self.is_delayed
 
 
 class MemoryAdmission:
@@ -29,25 +39,42 @@ class MemoryAdmission:
     def __init__(self) -> None:
         self._requests: list[MemoryRequest] = []
         self._limits: dict[str, int] = {}
-        """By worker: its last `WorkerProgress.max_retrain_count` since the retrains were last all delayed or ended."""
+        """By worker: its last `WorkerProgress.max_retrain_count` since the last time that no request was counted."""
+        self._closed_requests: dict[tuple[str, bool], MemoryRequest] = {}
+        """By target: the last one."""
 
     @asynccontextmanager
     async def open_request(self, request: MemoryRequest) -> AsyncIterator[None]:
+        previous = self._closed_requests.pop(request.target, None)
+        if previous and (previous.retrain_id, previous.submitted_at) == (request.retrain_id, request.submitted_at):
+            request.is_limited = previous.is_limited
+            request.delay_count = max(request.delay_count, previous.delay_count + (not previous.is_revoked))
         self._requests.append(request)
         self._update_requests()
         try:
             yield
         finally:
             self._requests.remove(request)
+            self._closed_requests[request.target] = request
+            if request.is_counted and not request.is_revoked:  # A limit of 1 would otherwise never be measured again.
+                self._limits = {worker: max(count, 2) for worker, count in self._limits.items()}
             self._update_requests()
 
     def set_delayed(self, request: MemoryRequest, is_delayed: bool) -> None:
         if is_delayed != request.is_delayed:
             request.is_delayed = is_delayed
+            request.delay_count += is_delayed
             self._update_requests()
 
-    def record_limit(self, worker: str, max_retrain_count: int) -> None:
-        if max_retrain_count and max_retrain_count != self._limits.get(worker):
+    def record_saved_round(self, request: MemoryRequest) -> None:
+        if request.delay_count:
+            request.delay_count = 0
+            self._update_requests()
+
+    def record_limit(self, worker: str, retrain_id: str, max_retrain_count: int) -> None:
+        request = next((item for item in self._requests if max_retrain_count and item.retrain_id == retrain_id), None)
+        if request and not (request.is_limited and max_retrain_count == self._limits.get(worker)):
+            request.is_limited = True
             self._limits[worker] = max_retrain_count
             self._update_requests()
 
@@ -62,8 +89,11 @@ class MemoryAdmission:
         return f"waiting for other retrains: the memory_limit of worker {worker!r} holds {count} at once"
 
     def _update_requests(self) -> None:
-        requests = [request for request in self._requests if not (request.is_delayed or request.is_revoked)]
-        if all(request.is_delayed for request in self._requests):
+        for request in self._requests:
+            if not request.is_counted:
+                request.is_admitted.set()
+        requests = [request for request in self._requests if request.is_counted and not request.is_revoked]
+        if not any(request.is_counted for request in self._requests):
             self._limits.clear()
         limit = min(self._limits.values(), default=len(requests))
         refill_limit = limit - int(_HYSTERESIS_SHARE * limit) if self._limits else limit
@@ -72,4 +102,5 @@ class MemoryAdmission:
             if index < refill_limit:
                 request.is_admitted.set()
             elif index >= limit and request.is_admitted.is_set():
-                request.is_revoked = True
+                preceding = (other for other in requests[:index] if not other.is_revoked)
+                request.is_revoked = sum(other.delay_count <= request.delay_count for other in preceding) >= limit

@@ -83,7 +83,7 @@ class Drivers:
                 if not isinstance(message, Inventory | FingerprintReport) or self._admit_in_order(slot, message):
                     driver.add_event(lambda members, now: members.handle_message(message, now))
         if is_delivered and isinstance(message, WorkerProgress):
-            self.admission.record_limit(message.worker, message.max_retrain_count)
+            self.admission.record_limit(message.worker, retrain_id, message.max_retrain_count)
         return is_delivered
 
     def _admit_in_order(self, slot: str, message: Inventory | FingerprintReport) -> bool:

@@ -72,7 +72,13 @@ class RetrainRunner:
         self._driver = driver
         self._on_commit = on_commit
         self._admission = admission
-        self._admission_request = MemoryRequest(term.config.get_priority(*retrain.target), retrain.attempt.submitted_at)
+        self._admission_request = MemoryRequest(
+            retrain.id,
+            retrain.target,
+            term.config.get_priority(*retrain.target),
+            retrain.attempt.submitted_at,
+            delay_count=int(retrain.attempt.yielded_at is not None),
+        )
         self._files: FileWatcher | None = None
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
@@ -382,6 +388,8 @@ class RetrainRunner:
             await self._term.save_commit(self.retrain, commit, combine_seconds)
             self.retrain = replace(self.retrain, attempt=replace(self.retrain.attempt, version=commit.model.version))
             self._first_round_time = min(self._first_round_time, time.monotonic())
+            if commit.outcome is None:
+                self._admission.record_saved_round(self._admission_request)
         if (
             self.retrain.request.publish
             and commit.outcome is not None
