@@ -8,8 +8,8 @@
 
 **Fix.** Each worker reports how many retrains like its running ones fit, from their measured rows, the sharing of their tiles, their matrices and their id vectors.
 The leader runs only the smallest such count, by priority and then by submission. The others leave the workers, and later resume from their last saved round.
-One leader decides, because workers that chose different retrains would wait for each other. A delayed retrain does not count. Until a worker reports a count
-for it, each retrain runs, so work that fits runs as before. Rows alone never lower the count below 8 if the retrains share their reads or keep summaries.
+One leader decides, because workers that chose different retrains would wait for each other. A delayed retrain does not count. Until a worker reports a count,
+all retrains start, so work that fits runs as before. Rows alone never lower the count below 8 if the retrains share their reads or keep summaries.
 
 **Result.** All 100 models were published after 78 and 108 s in two runs, on the same three cores of a loaded machine. With enough memory they took 78 s.
 

@@ -92,6 +92,11 @@ async def test_retrain_without_a_reported_limit_runs_beside_the_limited_ones():
     await retrains.open_request(2)
     await retrains.open_request(3, priority=1)
     assert await retrains.list_running() == [0, 2, 3]
+    for number in range(4, 8):
+        await retrains.open_request(number)
+    assert await retrains.list_running() == [0, 2, 3, 4, 5]
+    retrains.admission.record_saved_round(retrains.requests[2])
+    assert await retrains.list_running() == [0, 2, 3, 4, 5, 6]
 
 
 async def test_retry_revokes_no_other_retrain_until_it_has_saved_a_round():
@@ -180,3 +185,10 @@ async def test_runner_leaves_the_workers_until_another_retrain_has_ended(deploym
         await publish_active_retrain(term, retrain=term.state.retrains[first])
         await wait_until_async(lambda: machine_ids == [second])
         attempts[1].cancel()
+
+
+async def test_new_retrain_waits_while_many_fill_the_memory():
+    retrains = await open_requests(8)
+    retrains.record_limit(8)
+    await retrains.open_request(8)
+    assert await retrains.list_running() == list(range(8))

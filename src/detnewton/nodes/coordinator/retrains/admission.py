@@ -1,6 +1,6 @@
 """Lets only as many retrains use the workers as their memory holds. One leader decides, so all workers agree.
 
-A retrain is admitted until a worker reports a limit for it, because only a running one can be measured.
+Until a worker reports a limit, every retrain is admitted. It applies only to the retrains for which one was reported.
 """
 
 import asyncio
@@ -10,6 +10,9 @@ from dataclasses import dataclass, field
 
 _HYSTERESIS_SHARE = 0.1
 """Of the limit, which is not refilled, so that its measurement can vary without suspending a retrain."""
+_PROBE_COUNT, _MAX_PROBED_LIMIT = 4, 7
+"""Under a low limit, this many new retrains run anyway, because only a running one can turn out to be small.
+A higher limit means that many retrains fill the memory, whose rows each probe would evict."""
 
 
 @dataclass(eq=False)
@@ -27,6 +30,11 @@ class MemoryRequest:
     """Its delays and retries since its last saved round. They may never end, so it revokes no request with fewer."""
     is_limited: bool = False
     """A worker has reported a limit for it."""
+    has_saved_round: bool = False
+
+    @property
+    def is_small(self) -> bool:
+        return self.has_saved_round and not self.is_limited
 
     @property
     def is_counted(self) -> bool:
@@ -67,8 +75,8 @@ class MemoryAdmission:
             self._update_requests()
 
     def record_saved_round(self, request: MemoryRequest) -> None:
-        if request.delay_count:
-            request.delay_count = 0
+        if request.delay_count or not request.has_saved_round:
+            request.delay_count, request.has_saved_round = 0, True
             self._update_requests()
 
     def record_limit(self, worker: str, retrain_id: str, max_retrain_count: int) -> None:
@@ -89,18 +97,18 @@ class MemoryAdmission:
         return f"waiting for other retrains: the memory_limit of worker {worker!r} holds {count} at once"
 
     def _update_requests(self) -> None:
-        for request in self._requests:
-            if not request.is_counted:
-                request.is_admitted.set()
-        requests = [request for request in self._requests if request.is_counted and not request.is_revoked]
         if not any(request.is_counted for request in self._requests):
             self._limits.clear()
+        requests = [item for item in self._requests if not (item.is_delayed or item.is_revoked or item.is_small)]
         limit = min(self._limits.values(), default=len(requests))
         refill_limit = limit - int(_HYSTERESIS_SHARE * limit) if self._limits else limit
         requests.sort(key=lambda request: (-request.priority, not request.is_admitted.is_set(), request.submitted_at))
-        for index, request in enumerate(requests):
-            if index < refill_limit:
-                request.is_admitted.set()
-            elif index >= limit and request.is_admitted.is_set():
-                preceding = (other for other in requests[:index] if not other.is_revoked)
+        counted = [request for request in requests if request.is_counted]
+        unmeasured = [request for request in requests if not request.is_counted]
+        probes = unmeasured[:_PROBE_COUNT] if limit <= _MAX_PROBED_LIMIT else []
+        for request in requests[:refill_limit] + counted[:1] + probes:
+            request.is_admitted.set()
+        for index, request in enumerate(counted[limit:], limit):
+            if request.is_admitted.is_set():
+                preceding = (other for other in counted[:index] if not other.is_revoked)
                 request.is_revoked = sum(other.delay_count <= request.delay_count for other in preceding) >= limit
