@@ -37,9 +37,11 @@ class Retrains:
         await self._stacks.pop(number).aclose()
 
     def record_limit(self, count):
-        """A worker reports on every admitted retrain."""
-        for request in [item for item in self.requests.values() if item.is_admitted.is_set()]:
-            self.admission.record_limit("a", request.retrain_id, count)
+        """A worker reports on every admitted retrain, including those that its reports admit."""
+        reported = []
+        while requests := [r for r in self.requests.values() if r.is_admitted.is_set() and r not in reported]:
+            reported.append(requests[0])
+            self.admission.record_limit("a", requests[0].retrain_id, count)
 
     async def list_running(self):
         while revoked := [(number, item.priority) for number, item in self.requests.items() if item.is_revoked]:
