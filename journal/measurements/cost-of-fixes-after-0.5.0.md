@@ -1,9 +1,10 @@
 # The cost of the bug fixes after release 0.5.0
 
-At `40aaa414`, the newest commit that was measured, no job's median was more than 5% slower than in the release. An earlier series on a contended host
+At `b8a1888d`, the newest commit that was measured, the median of `train` was 12% slower than in the release, within the range of the release's runs. The other jobs were 2 to 4% slower.
+At `40aaa414`, no job's median was more than 5% slower than in the release. An earlier series on a contended host
 had medians up to 22% slower, which two later series did not repeat. Three runs on these hosts cannot resolve a cost of a few percent.
 
-Each series ran on a new KVM guest with 32 vCPUs (AMD EPYC, family 25, model 1) and 128 GB, which ran nothing else. The release, `3fc2f09b`, and the newer commit
+Each earlier series ran on a new KVM guest with 32 vCPUs (AMD EPYC, family 25, model 1) and 128 GB, which ran nothing else. The release, `3fc2f09b`, and the newer commit
 alternated three times, the release first, with the same files in the page cache. All runs are listed in order, in seconds.
 
 ```sh
@@ -15,7 +16,18 @@ PATH=$PWD/.tools/bin:$PATH PYTHONPATH=. .venv/bin/python -P NEWER_CHECKOUT/bench
 Their independent gaps were at most 2e-10. `train --ids` has 1M rows, 13 numeric and 26 id columns, and 606,591 ids. Its gap was not checked,
 but all 24 runs took 17 rounds to an objective of 0.0531005519.
 
-## The newest commit, `40aaa414`
+## The newest commit, `b8a1888d`
+
+The same program ran on an idle machine with 32 cores, alternating with the release three times. The results' gaps are not recorded here.
+
+| Job | Release | `b8a1888d` | Medians | Ratio |
+|---|---|---|---|---|
+| `train`, the second of two runs | 3.71; 3.17; 3.08 | 3.54; 3.53; 3.57 | 3.17, 3.54 | 1.12 |
+| `train --ids` | 7.85; 8.39; 7.86 | 7.88; 8.14; 8.63 | 7.86, 8.14 | 1.04 |
+| A pool of 8, the cold hour | 2.28; 2.30; 2.39 | 2.27; 2.34; 2.51 | 2.30, 2.34 | 1.02 |
+| A pool of 8, the warm hour 2 | 1.27; 1.32; 1.53 | 1.34; 1.37; 1.45 | 1.32, 1.37 | 1.04 |
+
+## At `40aaa414`
 
 This series had the options `--workers 8 --repeats 1`. Other guests of the host disturbed the first pair, whose vCPUs waited for 77 and 42 s in all.
 In the other runs they waited for about 2 s or less.

@@ -55,6 +55,7 @@
 - [A silent replica was never evicted while its member led Raft](paused-raft-leader-is-never-evicted.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
+- [The refusal of a corrected address advised a command that fails](refused-first-start-advises-init.md)
 - [The reader of etcd's log counted a member whose addition etcd rejected](rejected-etcd-member-is-counted.md)
 - [A learner that etcd rejected hid a voter from the start rule](rejected-learner-hides-voter.md)
 - [`replica apply` left a coefficient file on one replica](removal-leaves-one-coefficient-file.md)

@@ -9,6 +9,7 @@
 - [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
 - [A cancelled request's wrong time blocked all later hours](cancelled-logical-time-blocks-later-hours.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
+- [Cancelling the resubmission of a rejected snapshot cleared its alarm](cancelled-resubmission-hides-rejection.md)
 - [Cancelling a model's first retrain makes its label a feature of another model](cancelled-retrain-releases-label.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)

@@ -47,6 +47,7 @@
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
 - [A file without any id changed the text ids of the other files](null-column-changes-text-ids.md)
+- [An older hour's type changed the newest hour's text ids](older-hour-changes-text-ids.md)
 - [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
 - [One row of another segment made a segment's interval 360 times as wide](other-segment-inflates-interval.md)

@@ -47,6 +47,7 @@
 - [A restart of a pool's largest worker failed a retrain, or shortened its window](restart-of-large-worker-fails-retrain.md)
 - [A restarted worker waited for the next round before it reloaded](restarted-worker-waits-for-the-next-round.md)
 - [A paused worker was not readmitted when it resumed](resumed-worker-is-not-readmitted.md)
+- [A retrain whose record did not fit on the disk starved lower priorities](retried-retrain-starves-lower-priority.md)
 - [A file that had been invalid was trained on without its categories](returning-large-worker-skips-profile.md)
 - [Each dictionary of an Arrow stream on S3 takes a serial request (open)](s3-arrow-dictionaries-take-serial-requests.md)
 - [No batch of a remote Arrow stream with 7 or more dictionary columns was measured](s3-arrow-stream-with-dictionaries-is-not-measured.md)
@@ -77,4 +78,5 @@
 - [Unreadable small files blocked their packed splits](unreadable-small-files-block-their-packs.md)
 - [A worker that was uploading was excluded as silent](uploading-worker-is-excluded-as-silent.md)
 - [A warm id retrain exceeded the memory limit](warm-id-retrain-exceeds-memory-limit.md)
+- [One wide model made a small one wait for its whole retrain](wide-model-stops-small-model.md)
 - [A worker that was restarted with another site or shard was never used](worker-changes-site.md)
