@@ -13,7 +13,7 @@ WIDE_SETTINGS = {"curvature": "lbfgs", "max_rounds": 10_000, "l2": 1e-12}
 
 
 def write_ill_conditioned_snapshot(directory):
-    """L-BFGS needs thousands of rounds for it, so its retrains run until the test cancels them."""
+    """L-BFGS has not converged on it after 150 rounds, so its retrains run until the test cancels them."""
     generator = np.random.default_rng(0)
     factors = generator.standard_normal((FEATURE_COUNT, ROW_COUNT))
     rotation = np.linalg.qr(generator.standard_normal((FEATURE_COUNT, FEATURE_COUNT)))[0]
