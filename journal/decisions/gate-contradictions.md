@@ -15,6 +15,6 @@ deleted. It takes the same path, so it still trains on the named snapshot, and n
 snapshot, which does not show whether its shift will last. Now only an older one is judged, and only if it lies outside the means before and after it. A shifted newest snapshot is
 published, but not recorded as accepted, so the next window judges it. This also skips a first window's hour in which a column is 10 times too large.
 
-[A shift that several hours share](../bugs/validation/shift-of-two-hours-stays-in-windows.md) was added later.
+**Open.** [A shift that two published hours share](../bugs/validation/shift-of-two-hours-stays-in-windows.md) is accepted, and stays in the windows after the column has returned.
 
 **Tests.** `tests/validation/test_contradictions.py` and `test_culprits.py`.

@@ -24,7 +24,7 @@ lasts. A column whose majority value has changed, such as the hour of the day, i
 
 **Kept.** The checks of units and deviations. They find extreme cells and rescaled columns, which have no point mass.
 
-**Open.** [Rare defaults](../bugs/validation/rare-default-value-passes.md) pass, and some [first midnights](../bugs/validation/first-midnight-is-rejected.md) are rejected.
+**Open.** [Rare defaults](../bugs/validation/rare-default-value-passes.md) pass, and a local hour's [first midnight](../bugs/validation/first-midnight-is-rejected.md) can be rejected.
 
 **Tests.** `tests/validation/test_default_values.py`. [The healthy week and the cost](gate-segments.md) include this check.
 

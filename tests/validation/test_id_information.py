@@ -72,17 +72,15 @@ def test_a_campaign_with_a_large_effect_may_end_in_a_first_window(cluster):
     assert (status.state, status.skipped_snapshots) == ("published", {}), status.reason
 
 
-@pytest.mark.parametrize("faulty_hour", [1, 3])
-@pytest.mark.parametrize("is_shuffled", [False, True], ids=["renumbered", "shuffled"])
-def test_a_first_window_finds_shuffled_ids_but_not_renumbered_ones(cluster, faulty_hour, is_shuffled):
+@pytest.mark.parametrize("renumbered_hour", [1, 3])
+def test_a_first_window_accepts_renumbered_ids(cluster, renumbered_hour):
     for hour in 1, 2, 3:
         columns = generate_columns(hour)
-        if hour == faulty_hour:
-            columns["ad"] = np.roll(columns["ad"], 1) if is_shuffled else columns["ad"] * 7 % 300
+        if hour == renumbered_hour:
+            columns["ad"] = columns["ad"] * 7 % 300
         write_hour(cluster, hour, columns)
     status = retrain_hour(cluster, 3, window=3, model="first")
-    unfit_snapshots = [*status.skipped_snapshots, *["hour-3"] * (status.state != "published")]
-    assert unfit_snapshots == [f"hour-{faulty_hour}"] * is_shuffled, status.reason
+    assert (status.state, status.skipped_snapshots) == ("published", {}), status.reason
 
 
 @expect_known_issue("the noisy loss of a small hour excuses a third of the optimism")

@@ -1,4 +1,4 @@
-"""Open bugs of the gate: returning shifts, cyclic columns, click rates, ended promotions and corrected rows."""
+"""Regression tests and open bugs of the gate: shifts, default values, click rates, promotions and corrected rows."""
 
 import numpy as np
 import pytest
@@ -17,7 +17,6 @@ def build_hour(number, generator, x, margins):
     return Hour(number, {"site": {"x": x, "other": other, "label": labels}})
 
 
-@expect_known_issue("one hour and the stored means outvote the published hours of the window")
 def test_one_hour_in_former_units_does_not_discard_the_window():
     trainer, generator, hours = Trainer(window=6), np.random.default_rng(1), []
     for number in range(10):
@@ -26,10 +25,10 @@ def test_one_hour_in_former_units_does_not_discard_the_window():
     for count in range(1, 9):
         assert not trainer.run_retrain(hours[:count]).violations
     trainer.run_retrain(hours[:9])
-    check_expectation((loss := compute_log_loss(trainer.model, hours[9])) < 0.5, loss)
+    assert compute_log_loss(trainer.model, hours[9]) < 0.5
 
 
-@pytest.mark.parametrize("step", [0, pytest.param(0.1, marks=expect_known_issue("a cyclic column may widen"))])
+@pytest.mark.parametrize("step", [0, 0.1])
 def test_default_value_is_rejected_in_a_column_whose_majority_value_changes(step):
     trainer, generator, hours = Trainer(window=3), np.random.default_rng(1), []
     for number in range(5):
@@ -38,7 +37,7 @@ def test_default_value_is_rejected_in_a_column_whose_majority_value_changes(step
         hours.append(build_hour(number, generator, np.where(is_default, 0, x), 8 * (x - 10)))
     for count in range(1, 5):
         assert not trainer.run_retrain(hours[:count]).violations
-    check_expectation(bool(trainer.run_retrain(hours).violations), "published")
+    assert trainer.run_retrain(hours).violations
 
 
 def generate_click_rates(generator, row_count, feature_count, count_range, coefficient, deviation=0.0):
@@ -84,8 +83,10 @@ def test_copied_rows_of_click_rates_give_no_worse_model():
     check_last_hour_is_harmless(hours, fresh_columns)
 
 
-@expect_known_issue("ids whose effects have ended look shuffled")
-@pytest.mark.parametrize("is_promotion_published", [False, True])
+@pytest.mark.parametrize(
+    "is_promotion_published",
+    [False, pytest.param(True, marks=expect_known_issue("ids whose effects have ended look shuffled"))],
+)
 def test_hour_after_a_promotion_of_some_ads_is_published(start_cluster, tmp_path, is_promotion_published):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", "--workers=1", "--ids=ad", replica_count=1)

@@ -4,8 +4,8 @@ A model that wrote none of the code found it, testing [the check of a first wind
 
 **Cause.** That ad had most of the field's gain and most of the pairs of rows, so both fell.
 
-**Fix.** The labels' slope on the field's term in the candidate must also be certainly below 1/2. The remaining ads keep a slope of about 1.
+**Fix.** A second version also required that the labels' slope on the field's term in the candidate be certainly below 1/2. It still rejected the end of a promotion, so the whole check was reverted.
 
 **Test.** `test_a_campaign_with_a_large_effect_may_end_in_a_first_window` in `tests/validation/test_id_information.py`.
 
-**Cost.** Fewer shuffled hours are found; that entry has the figures.
+**Cost.** Shuffled ids pass in a first window.

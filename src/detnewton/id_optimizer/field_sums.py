@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from detnewton.id_optimizer.term_sums import PAIR_SUM_COUNT, TERM_SUM_COUNT, sum_pairs, sum_terms
+from detnewton.id_optimizer.term_sums import TERM_SUM_COUNT, sum_terms
 from detnewton.model.ids.keys import mix_bits
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.ids.dictionary import NULL_SLOT
@@ -27,8 +27,6 @@ class FieldSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     fitted_terms: np.ndarray
     served_terms: np.ndarray
     """`sum_terms` at the round's point, and under the model in service or else zeros."""
-    pair_sums: np.ndarray | None = None
-    """`sum_pairs` at the round's point. None from a worker of an earlier release."""
 
     def is_well_formed(self, field_count: int) -> bool:
         return (
@@ -36,12 +34,7 @@ class FieldSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and (len(self.modes.entries), len(self.term_sums)) == (3 * field_count, 2 * field_count)
             and len(self.fitted_terms) == len(self.served_terms) == TERM_SUM_COUNT * field_count
             and all(np.isfinite(sums).all() for sums in (self.term_sums, self.fitted_terms, self.served_terms))
-            and len(pair_sums := self.get_pair_sums()) == PAIR_SUM_COUNT * field_count
-            and bool(np.isfinite(pair_sums).all())
         )
-
-    def get_pair_sums(self) -> np.ndarray:
-        return np.zeros(PAIR_SUM_COUNT * len(self.term_sums) // 2) if self.pair_sums is None else self.pair_sums
 
     def compute_term_variances(self) -> np.ndarray:
         means, mean_squares = self.term_sums.reshape(2, -1) / self.modes.weight_sum
@@ -54,7 +47,6 @@ def combine_field_sums(parts: Sequence[FieldSums]) -> FieldSums:
         np.sum([part.term_sums for part in parts], axis=0),
         np.sum([part.fitted_terms for part in parts], axis=0),
         np.sum([part.served_terms for part in parts], axis=0),
-        np.sum([part.get_pair_sums() for part in parts], axis=0),
     )
 
 
@@ -75,9 +67,9 @@ def sample_fields(slices: Sequence[EvaluatedSlice], term_stride: int) -> FieldSu
     term_sums = weight_sum * np.append(terms.mean(axis=1), np.square(terms).mean(axis=1))
     fitted_terms = np.sum([sum_terms(item, term_stride) for item in slices], axis=0)
     served_terms = sum((item.current_terms for item in slices), np.zeros_like(fitted_terms))
-    pair_sums = np.sum([sum_pairs(item, term_stride) for item in slices], axis=0)
-    modes = ColumnModes(weight_sum, _SAMPLE_ROW_COUNT, entries.ravel())
-    return FieldSums(modes, term_sums, fitted_terms, np.asarray(served_terms), pair_sums)
+    return FieldSums(
+        ColumnModes(weight_sum, _SAMPLE_ROW_COUNT, entries.ravel()), term_sums, fitted_terms, np.asarray(served_terms)
+    )
 
 
 def _evaluate_cells(block: IdBlock, slot_coefficients: np.ndarray) -> list[np.ndarray]:

@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.ids.dictionary import NULL_SLOT
 from detnewton.numerics.ids.evaluation import EvaluatedSlice
 from detnewton.optimizer.statistics.row_sample import sample_rows
 
@@ -15,7 +14,6 @@ TERM_SAMPLE_ROW_COUNT = 16_384
 _SHAPE = 5, 4
 """Of one field's sums: four row factors times (1, term, term², term times all terms), then `_sum_signs`."""
 TERM_SUM_COUNT = _SHAPE[0] * _SHAPE[1]
-PAIR_SUM_COUNT = 3
 
 
 class TermStatistics(NamedTuple):
@@ -48,43 +46,6 @@ def sum_terms(item: EvaluatedSlice, stride: int) -> np.ndarray:
     sums[:, :-1, 0], sums[:, :-1, 1], sums[:, :-1, 2] = factors.sum(axis=0), terms @ factors, terms**2 @ factors
     sums[:, :-1, 3] = (terms * total) @ factors
     return sums.ravel()
-
-
-def sum_pairs(item: EvaluatedSlice, stride: int) -> np.ndarray:
-    """Return `PAIR_SUM_COUNT` additive values for each field, over the pairs of sampled rows that have the same id.
-
-    They are the products of the residuals without any id term, of the curvatures, and of the squared residuals.
-    They do not depend on how the ids are numbered. A list counts by its first id.
-    """
-    rows, multiplicities = sample_rows(item.block, stride)
-    blocks, sums = [block.take_rows(rows) for block in item.id_blocks], np.zeros((len(item.id_blocks), PAIR_SUM_COUNT))
-    terms = (
-        _sum_cells(block, values[block.slots]) for block, values in zip(blocks, item.slot_coefficients, strict=True)
-    )
-    probabilities = (1 + np.tanh((item.sums.margins[rows] - sum(terms, np.zeros(len(rows)))) / 2)) / 2
-    weights = item.block.weights[rows] * multiplicities
-    all_values = weights * np.array([item.block.labels[rows] - probabilities, probabilities * (1 - probabilities)])
-    for field, block in enumerate(blocks):
-        indices = np.flatnonzero(block.slots != NULL_SLOT if block.offsets is None else np.diff(block.offsets))
-        residuals, curvatures = all_values[:, indices]
-        if len(indices) < 2 or not curvatures.any():
-            continue
-        slots = block.slots[indices if block.offsets is None else block.offsets[indices]]
-        _, groups = np.unique(slots, return_inverse=True)
-        residuals -= curvatures * (residuals.sum() / curvatures.sum())  # An error of the intercept is no id's effect.
-        for index, values in enumerate([residuals, curvatures, residuals**2]):
-            sums[field, index] = np.square(np.bincount(groups, values)).sum() - values @ values
-        # The centred residuals sum to 0, which correlates them negatively.
-        sums[field, 0] += sums[field, 1] * (residuals @ residuals) / curvatures.sum() ** 2
-    return sums.ravel()
-
-
-@np.errstate(all="ignore")
-def estimate_effect_variances(pair_sums: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return the variance of the effects of each field's ids and its standard error, or NaN without enough pairs."""
-    products, curvatures, squares = pair_sums.reshape(-1, PAIR_SUM_COUNT).T
-    errors = np.sqrt(2 * squares) / curvatures
-    return np.where(errors > 0, products / curvatures, np.nan), np.where(errors > 0, errors, np.nan)
 
 
 def _sum_cells(block: IdBlock, factors: np.ndarray) -> np.ndarray:

@@ -84,8 +84,6 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """The same for the id fields."""
     id_gains: NamedTable | None = None
     """See `accept_fields`."""
-    unshifted_means: NamedTable | None = None
-    """The features' means before the newest snapshots, if those share a shift. They are not in `compatible_keys`."""
 
     def encode_blob(self) -> bytes:
         return zlib.compress(encode_value(self))

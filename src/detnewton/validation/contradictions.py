@@ -3,16 +3,16 @@
 The fit is each column's regression of the label, which follows from the moments of round 1.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from detnewton.formats.reports import FailedCheck
 from detnewton.validation.column_statistics import ColumnStatistics
+from detnewton.validation.named_table import NamedTable
 
 _Measured = TypeVar("_Measured")
-_Accepted = TypeVar("_Accepted")
 
 _MAX_PEER_COUNT = 8
 _MAX_OPPOSITE_COSINE = -0.5
@@ -30,8 +30,8 @@ class LabelVote(NamedTuple):
 
 def check_against_peers(
     snapshots: Mapping[int, _Measured],
-    accept_snapshot: Callable[[_Measured, None], _Accepted],
-    check_snapshot: Callable[[_Measured, _Accepted], FailedCheck | None],
+    accept_snapshot: Callable[[_Measured, None], NamedTable],
+    check_snapshot: Callable[[_Measured, NamedTable], FailedCheck | None],
 ) -> dict[int, FailedCheck]:
     """Return the checks of the snapshots of a first window that fail with at least half of the others as baselines."""
     peer_ages = list(snapshots)[:: len(snapshots) // _MAX_PEER_COUNT + 1]
@@ -64,17 +64,12 @@ def _are_opposite(first: np.ndarray, second: np.ndarray) -> bool:
     return False
 
 
-def has_shifted_column(run: Sequence[ColumnStatistics], earlier_means: np.ndarray | None, max_increase: float) -> bool:
-    """Return whether `find_displaced_columns` may find the snapshots once a newer one has returned to the means.
-
-    All of `run` must share the shift, which the snapshots of a trend do not.
-    """
+def has_shifted_column(newest: ColumnStatistics, earlier_means: np.ndarray | None, max_increase: float) -> bool:
+    """Return whether `find_displaced_columns` may find the snapshot once a newer one has returned to the means."""
     if earlier_means is None:
         return False
-    means = np.array([item.moments.means for item in run])
-    limits = _MIN_DISTANCE_RATIO * np.sqrt([item.moments.variances for item in run])
-    is_shared = (np.abs(means - earlier_means) > limits) & (np.abs(means - means[-1]) <= limits / 2)
-    return bool((is_shared.all(axis=0) & (run[-1].gains > max_increase)).any())
+    shifts, deviations = np.abs(newest.moments.means - earlier_means), np.sqrt(newest.moments.variances)
+    return bool(((shifts > _MIN_DISTANCE_RATIO * deviations) & (newest.gains > max_increase)).any())
 
 
 @np.errstate(all="ignore")
@@ -98,11 +93,8 @@ def find_displaced_columns(
     has_majority = len(snapshots) + (earlier_means is not None) > 2
     for age in snapshots.keys() - {0} if has_majority else ():
         item, moments, share = snapshots[age], snapshots[age].moments, weight_shares[age]
-        distances = (moments.means - np.clip(moments.means, lows, highs)) ** 2
-        is_displaced = moments.variances + distances > _MIN_DISTANCE_RATIO**2 * usual_spreads
-        if earlier_means is not None:  # The accepted snapshots agree with the newest, even if most of these do not.
-            variances = np.maximum(moments.variances, newest.moments.variances + (highs - lows) ** 2)
-            is_displaced |= distances > _MIN_DISTANCE_RATIO**2 * variances
+        distances = moments.variances + (moments.means - np.clip(moments.means, lows, highs)) ** 2
+        is_displaced = distances > _MIN_DISTANCE_RATIO**2 * usual_spreads
         is_displaced &= np.abs(log_magnitudes[age] - log_magnitudes[0]) > _LOG_MAGNITUDE_LIMIT  # Unlike a heavy tail.
         shifts, rate_change = moments.means - means, item.click_rate - newest.click_rate
         covariances = (1 - share) * (newest.covariances + share * shifts * rate_change) + share * item.covariances

@@ -209,11 +209,6 @@ def get_accepted_means(table: NamedTable | None, feature_names: Sequence[str]) -
     return _Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).means if table else None
 
 
-def find_cyclic_columns(table: NamedTable | None, feature_names: Sequence[str]) -> np.ndarray:
-    """Return the mask of the columns whose majority value changed in the last snapshot, as an hour of the day does."""
-    return np.asarray(_Accepted(*select_fields(table, feature_names, len(_Accepted._fields))).change_ages == 0)
-
-
 def _find_sentinels(profiles: ColumnProfiles, accepted: _Accepted) -> tuple[np.ndarray, np.ndarray]:
     """Return each column's distant value, or NaN, and its share, if the column has the variance that it would cause.
 

@@ -1,8 +1,7 @@
 """Finds id fields that have stopped predicting the labels, as after a join that gives rows the ids of other rows.
 
 The model in service alone cannot tell that from ids whose effects have changed, nor the candidate alone from a small
-snapshot. So both must show it. In a first window, the candidate and the pairs of rows with one id must.
-See journal/decisions/id-gate.md.
+snapshot. So both must show it. See journal/decisions/id-gate.md.
 """
 
 from typing import NamedTuple
@@ -12,7 +11,7 @@ import numpy as np
 from detnewton.formats.reports import FailedCheck, GateMeasure
 from detnewton.id_optimizer.field_sums import FieldSums
 from detnewton.id_optimizer.result import FieldFits
-from detnewton.id_optimizer.term_sums import compute_term_statistics, estimate_effect_variances
+from detnewton.id_optimizer.term_sums import compute_term_statistics
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
 from detnewton.validation.overfitting import Losses
@@ -28,41 +27,20 @@ class FieldInformation(NamedTuple):
     """The share of the log-loss on new rows that the field removes in the candidate, to second order."""
     is_contradicted: np.ndarray
     """Beyond sampling noise, the labels' slope on its term in the model in service is nearer to 0 than to 1."""
-    is_misfitted: np.ndarray
-    """The same for its term in the candidate."""
-    effect_variances: np.ndarray
-    variance_errors: np.ndarray
-    """See `estimate_effect_variances`."""
 
 
 def measure_fields(sums: FieldSums, fits: FieldFits, window: Losses) -> FieldInformation:
     fitted, served = compute_term_statistics(sums.fitted_terms), compute_term_statistics(sums.served_terms)
     gains = np.maximum(fitted.scores + fitted.covariances / 2 - fits.grouped_counts / window.effective_size, 0.0)
-    is_contradicted, is_misfitted = (
-        -item.scores - _DEVIATION_COUNT * item.score_deviations > item.variances / 2 for item in (served, fitted)
-    )
-    gains, variances = gains / compute_entropy(window.click_rate), estimate_effect_variances(sums.get_pair_sums())
-    return FieldInformation(fits.names, gains, is_contradicted, is_misfitted, *variances)
+    is_contradicted = -served.scores - _DEVIATION_COUNT * served.score_deviations > served.variances / 2
+    return FieldInformation(fits.names, gains / compute_entropy(window.click_rate), is_contradicted)
 
 
 def check_fields(fields: FieldInformation, table: NamedTable | None, max_increase: float) -> FailedCheck | None:
     """`table` is from `accept_fields`."""
     (accepted,) = np.nan_to_num(select_fields(table, fields.names, 1))
-    return _check_gains(fields, accepted, fields.is_contradicted, max_increase)
-
-
-def check_against_peer(fields: FieldInformation, peer: FieldInformation, max_increase: float) -> FailedCheck | None:
-    """The candidate also misfits renumbered ids, and the variance also falls if a campaign with a large effect ends."""
-    margins = _DEVIATION_COUNT * np.hypot(fields.variance_errors, peer.variance_errors / 4)
-    has_lost_effects = fields.effect_variances + margins < peer.effect_variances / 4
-    return _check_gains(fields, peer.gains, fields.is_misfitted & has_lost_effects, max_increase)
-
-
-def _check_gains(
-    fields: FieldInformation, accepted: np.ndarray, is_suspect: np.ndarray, max_increase: float
-) -> FailedCheck | None:
     # A slope of 1/2 leaves a quarter of the gain. A smaller sample alone also lowers the gain, but by less.
-    harms = np.maximum(accepted - fields.gains, 0.0) * (is_suspect & (fields.gains < accepted / 4))
+    harms = np.maximum(accepted - fields.gains, 0.0) * (fields.is_contradicted & (fields.gains < accepted / 4))
     if not harms.sum() > max_increase:
         return None
     index, other_count = int(harms.argmax()), np.count_nonzero(harms) - 1

@@ -65,9 +65,6 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The next `Baseline.profiles`."""
     older_profiles: NamedTable | None = None
     """`profiles` without the newest snapshot, if it has a shifted column, so that the next window judges it again."""
-    unshifted_means: NamedTable | None = None
-    shifted_ages: tuple[int, ...] = ()
-    """The next `Baseline.unshifted_means`, and the snapshots that share the shift."""
     value_checks: list[FailedCheck] = []
     """The newest snapshot's default values, and its contradiction of a majority."""
     newest_means: NamedTable | None = None

@@ -39,21 +39,15 @@ from detnewton.validation.default_values import (
     build_id_profiles,
     build_profiles,
     check_default_values,
-    find_cyclic_columns,
     get_accepted_means,
     ignore_later_columns,
 )
 from detnewton.validation.gate import build_report, check_loss
-from detnewton.validation.id_information import (
-    accept_fields,
-    check_against_peer,
-    check_fields,
-    measure_fields,
-)
+from detnewton.validation.id_information import accept_fields, check_fields, measure_fields
 from detnewton.validation.information import estimate_information
 from detnewton.validation.ledger import UnfitSnapshotsError, ValidationResult, compute_settings_digest
 from detnewton.validation.loss_check import LossComparison
-from detnewton.validation.named_table import NamedTable, build_named_table, select_fields
+from detnewton.validation.named_table import NamedTable
 from detnewton.validation.offsets import OffsetFit, measure_offset
 from detnewton.validation.overfitting import compute_losses
 from detnewton.validation.predicted_rates import predict_click_rates
@@ -204,7 +198,6 @@ class _WindowValidator:
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         older_profiles = None if checks else self._columns.older_profiles
         deferred_ages = {0} if older_profiles else set()
-        shifted_ages = deferred_ages.union(() if checks else self._columns.shifted_ages)
         segments = baseline.segments
         for age in self._list_fit_ages(observations):
             if measured := observations[age].segments:
@@ -215,7 +208,6 @@ class _WindowValidator:
             profiles=older_profiles or self._columns.profiles,
             id_profiles=id_profiles if settings.gate else baseline.id_profiles,
             id_gains=id_gains if settings.gate else baseline.id_gains,
-            unshifted_means=None if checks else self._columns.unshifted_means,
             traffic=append_statistics(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, observations.keys() - deferred_ages),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
@@ -224,7 +216,9 @@ class _WindowValidator:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             is_lost=False,
             served=self._summarize_fit(),
-            compatible_keys=self._add_keys(compatible_keys, {*review.build_query(settings).column_ages} - shifted_ages),
+            compatible_keys=self._add_keys(
+                compatible_keys, {*review.build_query(settings).column_ages} - deferred_ages
+            ),
         )
         violations = [check.message for check in checks]
         return WindowValidation(
@@ -363,10 +357,8 @@ class _WindowValidator:
         current, *replaced = self._select_units(snapshots)
         current = self._revise_provisional_units(current, snapshots)
         usual, deviation_changes, accepted = current, dict[int, list[DeviationChange]](), {}
-        is_cyclic = find_cyclic_columns(self._baseline.profiles, names)
         for age, scales in reversed(snapshots.items()):
-            change = current.find_change(scales, names)
-            changes = usual.list_deviation_changes(scales, len(snapshots), is_cyclic)
+            change, changes = current.find_change(scales, names), usual.list_deviation_changes(scales, len(snapshots))
             if outlier := next((item for item in changes if item.has_outlier and age > 0), None):
                 change = change or outlier.build_check(names)
             if change is None:
@@ -453,36 +445,12 @@ class _WindowValidator:
         if not (decision.changes_units or review.failed_check):
             checks += default_checks
         if not checks:
-            decision = self._validate_shifts(decision, statistics)
+            self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)})
         for age in self._list_fit_ages(profiles.keys() - {0}):
             table = accept_profiles(profiles[age], table)
-        if len(review.keys) > 1 and has_shifted_column([statistics[0]], get_accepted_means(table, names), max_increase):
+        if len(review.keys) > 1 and has_shifted_column(statistics[0], get_accepted_means(table, names), max_increase):
             decision = replace(decision, older_profiles=table)
         return replace(decision, profiles=accept_profiles(profiles[0], table), value_checks=checks)
-
-    def _validate_shifts(self, decision: ColumnDecision, judged: dict[int, ColumnStatistics]) -> ColumnDecision:
-        """Add the verdicts on displaced snapshots, and record the newest ones if they share a shift that may end."""
-        review, baseline, names = self._review, self._baseline, self._update.state.feature_names
-        means, statistics = get_accepted_means(baseline.profiles, names), dict(judged)
-        if baseline.unshifted_means:
-            (means,) = select_fields(baseline.unshifted_means, names, 1)
-            for age in self._list_fit_ages(review.columns.keys() - judged.keys()):
-                moments, _ = review.columns[age].decode_values()
-                statistics[age] = measure_columns(moments, self._totals[age].overall.effective_size)
-        self._validate_displacements({age: statistics[age] for age in self._list_fit_ages(statistics)}, means)
-        ages = self._list_fit_ages(statistics)
-        for index, age in enumerate(ages):
-            run = [statistics[item] for item in ages[index:]]
-            has_lasted = len(run) >= min(len(review.keys), RECENT_SNAPSHOT_COUNT)
-            if (
-                means is not None
-                and not has_lasted
-                and has_shifted_column(run, means, self._settings.gate_max_loss_increase)
-            ):
-                table = build_named_table(names, [means], np.arange(len(names)))
-                return replace(decision, unshifted_means=table, shifted_ages=tuple(ages[index:]))
-            means = statistics[age].moments.means
-        return decision
 
     def _validate_default_values(
         self, profiles: dict[int, ColumnProfiles], table: NamedTable | None, served_point: np.ndarray | None
@@ -515,19 +483,17 @@ class _WindowValidator:
 
     def _validate_id_information(self, fits: FieldFits) -> tuple[list[FailedCheck], NamedTable | None]:
         """Add the verdicts of the older snapshots. Return the newest one's check, and the next `Baseline.id_gains`."""
-        table = self._baseline.id_gains
+        table, checks = self._baseline.id_gains, list[FailedCheck]()
         if self._comparison is None:
-            return [], table
-        window, max_increase = self._comparison.window, self._settings.gate_max_loss_increase
-        snapshots = {age: measure_fields(fits.sums[age], fits, window) for age in self._list_fit_ages(fits.sums)}
-        checks = {age: check_fields(fields, table, max_increase) for age, fields in snapshots.items()}
-        if table is None:
-            check_snapshot = partial(check_against_peer, max_increase=max_increase)
-            checks |= check_against_peers(snapshots, lambda fields, _: fields, check_snapshot)
-        for age, check in checks.items():
-            if check and age > 0:
+            return checks, table
+        for age in self._list_fit_ages(fits.sums):
+            fields = measure_fields(fits.sums[age], fits, self._comparison.window)
+            check = check_fields(fields, self._baseline.id_gains, self._settings.gate_max_loss_increase)
+            if age == 0:
+                table, checks = accept_fields(fields), [check] if check else []
+            elif check:
                 self._add_verdict(age, check.message, depends_on_columns=True)
-        return list(filter(None, [checks.get(0)])), accept_fields(snapshots[0]) if 0 in snapshots else table
+        return checks, table
 
     def _list_fit_ages(self, ages: Iterable[int]) -> list[int]:
         """Return those of `ages` that have rows and no verdict, oldest first."""
@@ -562,7 +528,7 @@ class _WindowValidator:
         check = FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=message)
         raise UnfitSnapshotsError(self._verdicts, is_permanent=False, failed_check=check)
 
-    def _validate_displacements(self, statistics: dict[int, ColumnStatistics], means: np.ndarray | None) -> None:
+    def _validate_displacements(self, statistics: dict[int, ColumnStatistics]) -> None:
         if len(statistics) == 1:
             return
         review, settings, names = self._review, self._settings, self._update.state.feature_names
@@ -571,6 +537,7 @@ class _WindowValidator:
             totals, decay = self._totals[age].overall, compute_decay(age, settings.half_life, review.snapshot_ages)
             magnitudes[age] = measure_scales(review.columns[age], totals.effective_size).get_log_magnitudes()
             shares[age] = decay * totals.weight_sum / self._window.weight_sum
+        means = get_accepted_means(self._baseline.profiles, names)
         columns = find_displaced_columns(statistics, magnitudes, shares, means, settings.gate_max_loss_increase)
         for age, column in columns.items():
             own, newest = (

@@ -145,18 +145,11 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             is_changed = exceeds[_DEVIATION] & (exceeds[_TYPICAL] | exceeds[_PEAK]) | (gaps[_PEAK] > _LOG_OFFSET_LIMIT)
             yield is_changed, exceeds
 
-    def list_deviation_changes(
-        self, snapshot: "ColumnScales", snapshot_count: int, is_cyclic: np.ndarray
-    ) -> list[DeviationChange]:
-        """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest.
-
-        A column of `is_cyclic` may wrap around in a part of the rows, which widens it and keeps its peak.
-        """
+    def list_deviation_changes(self, snapshot: "ColumnScales", snapshot_count: int) -> list[DeviationChange]:
+        """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest."""
         (lows, highs), deviations = self.get_bounds()[:, _DEVIATION], snapshot.get_bounds()[0, _DEVIATION]
         usual = np.clip(deviations, lows, highs)
-        peak_rises = snapshot.get_bounds()[0, _PEAK] - self.get_bounds()[1, _PEAK]
-        may_wrap = is_cyclic & (deviations > usual) & (np.abs(peak_rises) < _LOG_RESCALING_LIMIT)
-        gaps = np.nan_to_num(np.abs(deviations - usual)) * ~may_wrap
+        gaps = np.nan_to_num(np.abs(deviations - usual))
         magnitudes, usual_magnitudes = (
             item.get_bounds()[:, [_TYPICAL, _PEAK]].mean(axis=0) for item in (snapshot, self)
         )
