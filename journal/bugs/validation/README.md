@@ -23,7 +23,7 @@
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A fault in a first hour or a new column passes (no fix is possible)](fault-of-first-hour-passes.md)
-- [A window's first midnight was rejected (partly open)](first-midnight-is-rejected.md)
+- [A window's first midnight was rejected (open)](first-midnight-is-rejected.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
 - [A cluster's first window of two keeps an inverted hour](first-window-of-two-keeps-inverted-hour.md)
@@ -119,10 +119,10 @@
 - [A sale in a first window of two makes the other hour unfit (no fix is possible)](sale-in-first-window-of-two.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
 - [`served_evaluation.row_count` omitted a file whose weights are all 0](served-row-count-omits-zero-weight-file.md)
-- [A shift that two hours shared stayed in later windows (partly open)](shift-of-two-hours-stays-in-windows.md)
+- [A shift that two hours shared stayed in later windows (open)](shift-of-two-hours-stays-in-windows.md)
 - [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [Shuffled click rates passed in an hour of a few hundred rows](shuffled-click-rates-pass.md)
-- [Shuffled ids passed in a first window (partly open)](shuffled-ids-pass-in-first-window.md)
+- [Shuffled ids passed in a first window (open)](shuffled-ids-pass-in-first-window.md)
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)
 - [A site that had lost nearly all of its rows passed the gate](site-with-three-rows-passes-gate.md)
