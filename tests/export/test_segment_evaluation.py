@@ -88,7 +88,9 @@ def test_intervals_cover_a_difference_in_few_rows(flag_share, non_click_weight):
     metrics = GroupedMetrics([rows].copy, group_count, 2)
     errors = metrics.values[0, 0] - metrics.values[1, 0] - expected
     half_widths = metrics.compute_half_widths()[0]
-    coverage = np.mean((np.abs(errors) <= half_widths)[half_widths > 0])  # The other segments get no interval.
+    has_differing_row = np.bincount(groups, (margins[0] != margins[1]) * weights) > 0  # The others get no interval.
+    assert not half_widths[~has_differing_row].any()
+    coverage = np.mean((np.abs(errors) <= half_widths)[has_differing_row])
     assert coverage > 0.925
     # With 100 differing rows, the errors are about normal, and an exact interval has 1.96 standard deviations.
     assert np.median(half_widths) < (2.3 if flag_share >= 0.05 else 4) * errors.std()
@@ -149,7 +151,9 @@ def test_intervals_cover_every_metric_if_segments_lack_the_differing_rows(has_ra
     metrics = GroupedMetrics([rows].copy, group_count, 2)
     errors = np.diff(metrics.values, axis=0)[0] - np.diff(total.values, axis=0)[0]
     half_widths = metrics.compute_half_widths()
-    assert np.mean((np.abs(errors) <= half_widths)[:, half_widths[0] > 0], axis=1).min() > 0.925
+    has_differing_row = np.bincount(groups, margins[0] != margins[1]) > 0  # The others get no interval.
+    assert not half_widths[0, ~has_differing_row].any()
+    assert np.mean((np.abs(errors) <= half_widths)[:, has_differing_row], axis=1).min() > 0.925
 
 
 @pytest.mark.parametrize(("name", "value", "row_count"), [("x0", 9999.0, 1), ("weight", 100.0, 2000)])

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import encode_table, train_model, write_files
 
 UUIDS = [uuid.UUID(int=value << 100) for value in (0xABC, 0xDEF)]
@@ -17,8 +18,18 @@ UUIDS = [uuid.UUID(int=value << 100) for value in (0xABC, 0xDEF)]
         (pa.array([True, False]), pa.array([1, 0])),
         (pa.array([value.bytes for value in UUIDS], pa.binary(16)), pa.array([value.hex.upper() for value in UUIDS])),
         (pa.array([b"\x01a", b"\x02a"]), pa.array(["\x01a", "\x02a"])),
+        pytest.param(
+            pa.array([b"\x01\x00", b"\x00\x01"]),
+            pa.array(["\x01\x00", "\x00\x01"]),
+            marks=expect_known_issue("the newest snapshot's text type strips the padding bytes of older binary ids"),
+        ),
+        pytest.param(
+            pa.array([True, False]),
+            pa.array(["1", "0"]),
+            marks=expect_known_issue("the newest snapshot's text type applies to older booleans"),
+        ),
     ],
-    ids=["boolean", "uuid", "binary"],
+    ids=["boolean", "uuid", "binary", "binary_with_padding", "boolean_and_text"],
 )
 def test_type_of_an_older_snapshot_applies_to_the_window(tmp_path, older, newest):
     for hour, cells in enumerate([older, newest]):
@@ -29,7 +40,8 @@ def test_type_of_an_older_snapshot_applies_to_the_window(tmp_path, older, newest
         )
         write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(rows), "_SUCCESS": b""})
     model = train_model(tmp_path, tmp_path / "hour-1", "--window", 2, "--ids", "ad")
-    assert (model.row_count, len(model.get_id_arrays()["ad"][0])) == (4000, 2)
+    assert model.row_count == 4000
+    check_expectation((id_count := len(model.get_id_arrays()["ad"][0])) == 2, id_count)
     margins = [model.compute_margins(pa.table({"x": [0.0, 0.0], "ad": cells})) for cells in (older, newest)]
     np.testing.assert_array_equal(*margins)
     assert margins[0][1] - margins[0][0] > 0.5

@@ -17,6 +17,7 @@ from detnewton.nodes.coordinator.retrains.drivers import Drivers
 from detnewton.nodes.coordinator.retrains.runner import RetrainRunner
 from detnewton.training.retrain.messages import WorkerIdentity
 from detnewton.training.scheduler.messages import WorkerProgress
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 
@@ -86,6 +87,17 @@ async def test_delayed_retrain_blocks_no_other_and_higher_priority_preempts():
     await retrains.open_request(3, priority=1)
     retrains.record_limit(1)
     assert await retrains.list_running() == [3]
+
+
+@expect_known_issue("a retrain that returns from a delay revokes no other until it has saved a round")
+async def test_limit_applies_when_a_retrain_returns_from_a_delay():
+    retrains = await open_requests(3)
+    retrains.record_limit(1)
+    assert await retrains.list_running() == [0]
+    retrains.admission.set_delayed(retrains.requests[0], True)
+    assert await retrains.list_running() == [1]
+    retrains.admission.set_delayed(retrains.requests[0], False)
+    check_expectation(len(running := await retrains.list_running()) == 1, running)
 
 
 async def test_retrain_without_a_reported_limit_runs_beside_the_limited_ones():
