@@ -1,5 +1,6 @@
 # Bugs: the release gate and windows
 
+- [Ads that were shuffled within their advertiser passed](ads-shuffled-within-advertiser-passed.md)
 - [Healthy hours of aggregated click rates were rejected](aggregated-click-rates-are-rejected.md)
 - [A backtest discarded its results at an incomplete hour](backtest-aborts-on-incomplete-hour.md)
 - [A local backtest never ended if an hour had no data file](backtest-hangs-on-empty-hour.md)
@@ -10,6 +11,8 @@
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
+- [A column whose majority value changed every hour passed with a default value](cyclic-column-passed-with-default-value.md)
+- [A column whose majority value had changed passed with smaller units](cyclic-column-passed-with-smaller-units.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [Categories that begin to determine the label look like duplicates (no fix is possible)](deterministic-categories-look-like-duplicates.md)
@@ -73,6 +76,7 @@
 - [The substitute for the model in service](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
+- [A holdout made new rows count as in sample](holdout-made-new-rows-in-sample.md)
 - [A holdout without clicks disabled the loss check](holdout-without-clicks-disables-loss-check.md)
 - [A window of an id model without dense features ended in an internal error](id-window-without-dense-features.md)
 - [The range of large integers was read from another site's files](integer-range-reads-another-site.md)
@@ -90,6 +94,7 @@
 - [New rows under the name in service counted as in sample](new-rows-count-as-in-sample.md)
 - [One row without a partition disabled all site checks](null-partition-row-disables-site-checks.md)
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
+- [One hour in former units discarded a healthy window](one-hour-in-former-units-discarded-window.md)
 - [One sentinel cell got every window rejected](one-outlier-gets-every-window-rejected.md)
 - [One hour with cross-site copies erased a site's history](one-replicated-hour-erases-site-history.md)
 - [After a restore, another model's mistaken sampling rate overrode the model's own](other-model-overrides-own-rate-after-restore.md)
@@ -103,6 +108,7 @@
 - [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
 - [A distant default value in under 2% of the rows passes (open)](rare-default-value-passes.md)
+- [A rare, valid, high value was rejected in every later hour](rare-high-bid-was-rejected.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [A column that left the files got every later hour rejected if `features` had named it](removed-column-rejects-every-hour.md)
