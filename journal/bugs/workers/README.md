@@ -25,6 +25,7 @@
 - [An id round was idle for 5 s for each MB of an answer that a relay had dropped](lagging-relay-drops-id-answer.md)
 - [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
 - [A late file with a null was refused](late-file-with-null-blocks-coverage.md)
+- [A late first receipt made a slow, working link count as stalled](late-first-receipt-changes-path.md)
 - [During an upgrade, a late worker of release 0.5.0 blocked an id model's retrain](late-old-worker-blocks-id-retrain.md)
 - [Slow steps on contended cores](leader-blas-threads.md)
 - [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)

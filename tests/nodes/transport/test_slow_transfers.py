@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.transport import hub, negotiation
+from detnewton.nodes.transport import channel, hub, negotiation
 from detnewton.nodes.transport.frames import AssignmentCleared
 from detnewton.training.retrain.messages import Submission
 from detnewton.training.scheduler.messages import Inventory
@@ -70,6 +70,19 @@ async def test_frame_that_takes_longer_than_the_stall_timeout_changes_no_path(ne
     worker.submit(build_hessian(dimension))
     await asyncio.sleep(3)
     assert len(worker.assignments) == 1
+
+
+async def test_first_record_of_a_long_frame_gets_a_receipt_without_a_timer(network, monkeypatch):
+    monkeypatch.setattr(channel.MessageChannel, "_check_liveness", lambda _self: None)
+    _, worker, _ = await start_upload_path(network, "direct", 45_000, 170)
+    await asyncio.sleep(1)  # The receipt timers of the setup end.
+    monkeypatch.setattr(channel, "_RECEIPT_INTERVAL_SECONDS", 3600)
+    receipts = []
+    monkeypatch.setattr(worker.uplink.active_link.channel, "_handle_receipt", receipts.append)
+
+    worker.submit(build_hessian(170))
+
+    await wait_until_async(lambda: receipts)
 
 
 async def test_pause_shorter_than_the_upload_so_far_changes_no_path(network):

@@ -255,6 +255,8 @@ class MessageChannel(Generic[MessageT]):
         if self._incoming_size:
             self._incoming_byte_count = min(self._incoming_byte_count + byte_count, self._incoming_size - 1)
             self._record_transfer_progress(byte_count)
+        elif byte_count >= _CHUNK_BYTES and not self._is_receipt_due:
+            self._send_heartbeat()  # On a slow link, the first TLS record has used much of the sender's stall timeout.
         if self._incoming_size or byte_count > _MAX_CONTROL_FRAME_BYTES:  # A receipt is not answered by a receipt.
             self._is_receipt_due = True
             self._start_receipt_timer()
