@@ -7,7 +7,7 @@ marker of `hour-2`, and one follower's mount still showed it. The leader resigne
 
 **Fix.** Views are compared only for equality. The leader hands over only if a majority of the configured replicas agree on another view, which is not empty.
 
-**Limit.** If the mounts of a majority are stale in the same way, they count as current.
+**Limit.** If the mounts of a majority are stale in the same way, the leader hands over. [The workers prevent the publication](stale-majority-publishes-withdrawn-snapshot.md).
 
 **Test.** The case `deleted_marker` of `test_only_the_leader_with_the_stale_mount_hands_over`, and `test_handover_requires_a_lasting_majority_with_the_snapshot`,
 in `tests/nodes/coordinator/test_stale_mount.py`.

@@ -16,3 +16,11 @@ def identify_markers(
             if file := store.find_file(f"{directory}/{marker}"):
                 identities[prefix] = file.modification_time_ns or 0, file.size, file.version
     return identities
+
+
+def count_existing_files(location: DataLocation, snapshot: str, paths: list[str], site: str | None) -> int:
+    """Return how many of `paths`, each a `FileEntry.path`, exist in the root of `site`."""
+    [(prefix, uri)] = location.get_snapshot_uris(snapshot, site).items()
+    store, directory = resolve_uri(uri)
+    with translate_read_errors(f"snapshot {directory}"):
+        return sum(store.find_file(f"{directory}/{path.removeprefix(prefix)}") is not None for path in paths)

@@ -24,13 +24,15 @@ from testing.waiting import wait_until_async
 from tests.control.world import CONFIG
 from tests.nodes.coordinator.idle_leader import submit_snapshot
 
+HUB = Mock(get_workers=list)
+
 
 class Leader:
     """A term with a mock store, whose listings are recorded."""
 
     def __init__(self, root):
         config = replace(CONFIG, snapshots=SnapshotSettings(root=str(root)))
-        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), ListingDelegator(Mock()), Mock())
+        self.term = LeaderTerm(Mock(), AsyncMock(), ClusterState(), config, Mock(), ListingDelegator(HUB), Mock())
         self.term.log.get_cluster_version = Mock(return_value=0)
         self.term.log.load_resume_state.return_value = ResumeState(
             published_model=None, checkpoint=None, previous_checkpoint=None, reference_blob=None
@@ -199,7 +201,7 @@ async def test_lost_root_is_named_instead_of_the_marker(leader, tmp_path):
 
 async def test_configured_marker_with_content_is_no_data_file(leader, tmp_path):
     leader.term.lister = listing.WindowLister(
-        replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")), leader.term.log, ListingDelegator(Mock())
+        replace(leader.term.config, schedule=ScheduleSettings(marker="DONE")), leader.term.log, ListingDelegator(HUB)
     )
     for name in "hour-1/DONE", "hour-2/DONE":
         (tmp_path / name).write_text("2027-01-08\nby the nightly job\n")

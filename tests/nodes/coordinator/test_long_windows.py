@@ -100,7 +100,8 @@ async def test_leader_lists_again_only_the_snapshots_that_a_worker_found_changed
 
 async def test_leader_lists_the_window_itself_if_no_worker_answers(cluster, monkeypatch):
     monkeypatch.setattr(delegated_listing, "_SLACK_SECONDS", 0.01)
-    monkeypatch.setattr(cluster.leader.hub, "send_listing_request", lambda request: None)
+    send_request = cluster.leader.hub.send_listing_request
+    monkeypatch.setattr(cluster.leader.hub, "send_listing_request", lambda item: item.snapshots or send_request(item))
     await publish_window(cluster, 2, [2, 1, 0])
     write_file(cluster.root, 2, 0, row_count=2000)
     await publish_window(cluster, 3, [3, 2, 1])

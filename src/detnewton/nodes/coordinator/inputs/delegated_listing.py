@@ -15,6 +15,7 @@ from itertools import cycle
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.datasets.listing import DataLocation
 from detnewton.formats.catalog import Catalog
+from detnewton.nodes.coordinator.inputs.marker_check import MarkerCheck
 from detnewton.nodes.coordinator.inputs.snapshots import Snapshot
 from detnewton.nodes.transport.hub import Hub
 from detnewton.training.retrain.messages import ListingReport, ListingRequest
@@ -37,12 +38,14 @@ class _PendingReports:
 
 class ListingDelegator:
     def __init__(self, hub: Hub) -> None:
+        self.markers = MarkerCheck(hub)
         self._hub = hub
         self._pending: dict[str, _PendingReports] = {}
         """By `ListingRequest.check_id`."""
 
     def add_report(self, report: ListingReport) -> None:
         if (pending := self._pending.get(report.check_id)) is None:
+            self.markers.add_report(report)
             return
         key = report.snapshot, report.site
         digests = {

@@ -161,6 +161,10 @@ class WindowLister:
         self._restored |= {key: {} for key in keys}
         return snapshots
 
+    async def check_markers(self, listing: WindowListing) -> None:
+        """Raise `DataUnavailableError` unless the workers' mounts agree with the markers of `listing`."""
+        await self._delegator.markers.check_markers(listing.location, listing.marker, listing.snapshots)
+
     async def list_new_request(self, state: ClusterState, request: TrainingRequest) -> WindowListing:
         """A client repeats a request whose listing outlasts its timeout. Both use that listing, unless it fails."""
         if (pending := self._submissions.get(key := encode_value(request))) is not None:

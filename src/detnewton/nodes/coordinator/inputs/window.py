@@ -61,6 +61,9 @@ class WindowListing:
     spec: RetrainSpec
     snapshots: list[Snapshot]
     """Newest first."""
+    location: DataLocation
+    marker: str
+    """The file to which `Snapshot.is_marked` refers."""
     ages: list[int]
     """For each of `snapshots`, the number of newer ones, skipped or not, up to the newest."""
     logical_times: dict[str, int]
@@ -242,6 +245,8 @@ def list_window(
     return WindowListing(
         spec=spec,
         snapshots=snapshots,
+        location=inspector.location,
+        marker=marker or SUCCESS_MARKER,
         ages=ages,
         logical_times=logical_times,
         skipped_snapshots=skipped | unlisted,

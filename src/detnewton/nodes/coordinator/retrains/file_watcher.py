@@ -186,6 +186,8 @@ class FileWatcher:
         request_count = self._request_count
         try:
             current = await self._list_storage()
+            if identify_files(current).digest == self._files.digest or self._has_lost_files(current):
+                await self._term.lister.check_markers(current)
         except DetnewtonError as error:
             self._set_waiting_reason(error)
             if isinstance(error, IncompleteSnapshotError | InputError):  # The storage has answered.
@@ -202,7 +204,7 @@ class FileWatcher:
         self.waiting_reason, files = "", identify_files(listing)
         if files.digest == self._files.digest:
             return True
-        if files.file_count < self._files.file_count:  # A rewrite may be in progress, under the old marker.
+        if self._has_lost_files(listing):  # A rewrite may be in progress, under the old marker.
             self._set_waiting_reason(
                 f"it has {files.file_count} of the {self._files.file_count} files that it had at the submission; "
                 "restore the others, or submit it again"
@@ -210,6 +212,9 @@ class FileWatcher:
         else:
             self.changed_files = files
         return False
+
+    def _has_lost_files(self, listing: WindowListing) -> bool:
+        return len(listing.snapshots[0].files.entries) < self._files.file_count
 
     def _set_waiting_reason(self, cause: Exception | str) -> None:
         self.waiting_reason = f"{SNAPSHOT_WAIT_PREFIX}{cause}"

@@ -1,0 +1,115 @@
+"""Compares the markers on the leader's mount with those on the workers' mounts, because any mount can be stale."""
+
+import asyncio
+import math
+import uuid
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from detnewton.concurrency.tasks import wait_for_event
+from detnewton.datasets.listing import DataLocation
+from detnewton.formats.codec import compute_digest
+from detnewton.formats.splits import FileEntry
+from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError, Snapshot
+from detnewton.nodes.transport.hub import Hub
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.training.retrain.messages import ListingReport, ListingRequest, MarkerQuery
+
+MAX_VOTER_COUNT = 15
+"""For each root. The choice depends only on the workers' names, so a repeated check has the same result."""
+MAX_SAMPLED_FILE_COUNT = 9
+ANSWER_TIMEOUT_SECONDS = 3.0
+STRAGGLER_TIMEOUT_SECONDS = 0.25
+"""The wait for the other voters once half have answered."""
+
+
+@dataclass
+class _Poll:
+    snapshots: list[str]
+    voter_count: int
+    votes: dict[str, dict[str, bool]] = field(default_factory=dict)
+    """`ListingReport.marker_votes`, by worker."""
+    has_half: asyncio.Event = field(default_factory=asyncio.Event)
+    is_decided: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def count_votes(self, snapshot: str) -> Counter[bool | None]:
+        return Counter(votes.get(snapshot) for votes in self.votes.values())
+
+    def describe_objection(self, snapshot: str, marker: str) -> str | None:
+        if (counts := self.count_votes(snapshot))[False] <= counts[True]:
+            return None
+        worker = min(worker for worker, votes in self.votes.items() if votes.get(snapshot) is False)
+        return (
+            f"snapshot {snapshot!r} has its {marker} file on the leading replica, but not on {counts[False]} of the "
+            f"{counts[False] + counts[True]} checked workers that have its files (first: {worker!r}), so a mount is "
+            "stale; a worker with its own copies needs that file or --data-directory"
+        )
+
+    def add_report(self, report: ListingReport) -> None:
+        self.votes[report.worker] = report.marker_votes
+        awaited_count = self.voter_count - len(self.votes)
+        if awaited_count <= len(self.votes):
+            self.has_half.set()
+        counts = map(self.count_votes, self.snapshots)
+        if not awaited_count or all(item[True] >= item[False] + awaited_count for item in counts):
+            self.is_decided.set()
+
+
+class MarkerCheck:
+    def __init__(self, hub: Hub) -> None:
+        self._hub = hub
+        self._polls: dict[str, _Poll] = {}
+        """By `ListingRequest.check_id`."""
+        self._objections: dict[tuple[str | None, str, str], str] = {}
+        """By site, snapshot and marker. Each stands while no worker of that root answers."""
+
+    def add_report(self, report: ListingReport) -> None:
+        if poll := self._polls.get(report.check_id):
+            poll.add_report(report)
+
+    async def check_markers(self, location: DataLocation, marker: str, snapshots: Sequence[Snapshot]) -> None:
+        """Raise `IncompleteSnapshotError` if most workers that have a marked snapshot's files lack its `marker`.
+
+        Raise `DataUnavailableError` if workers are connected, and none answers. They answer only under an assignment.
+        """
+        marked = [item for item in snapshots if item.is_marked and not item.catalog.has_declared_files]
+        if not (marked and location.is_local):  # An object store shows every node the same files.
+            return
+        sites: list[str | None] = [*location.site_roots] or [None]
+        polls = await asyncio.gather(*(self._poll_workers(location, marker, marked, site) for site in sites))
+        for site, poll in zip(sites, polls, strict=True):
+            for name in poll.snapshots:
+                if poll.votes:
+                    self._objections.pop((site, name, marker), None)
+                if objection := poll.describe_objection(name, marker) or self._objections.get((site, name, marker)):
+                    self._objections[site, name, marker] = objection
+                    raise IncompleteSnapshotError(objection)
+        if any(poll.voter_count for poll in polls) and not any(poll.votes for poll in polls):
+            raise DataUnavailableError(f"no worker has checked its {marker} file within {ANSWER_TIMEOUT_SECONDS:.0f} s")
+
+    async def _poll_workers(
+        self, location: DataLocation, marker: str, snapshots: list[Snapshot], site: str | None
+    ) -> _Poll:
+        samples = {item.catalog.snapshot: _sample_paths(item.files.entries, site) for item in snapshots}
+        query = MarkerQuery(marker, location.completion, {name: paths for name, paths in samples.items() if paths})
+        voters = self._select_voters(location, site) if query.sampled_paths else []
+        poll = self._polls[check_id := uuid.uuid4().hex] = _Poll(list(query.sampled_paths), len(voters))
+        try:
+            for worker in voters:
+                self._hub.send_listing_request(ListingRequest(worker, check_id, [], site, location.markers, query))
+            if voters and await wait_for_event(poll.has_half, ANSWER_TIMEOUT_SECONDS):
+                await wait_for_event(poll.is_decided, STRAGGLER_TIMEOUT_SECONDS)
+        finally:
+            del self._polls[check_id]
+        return poll
+
+    def _select_voters(self, location: DataLocation, site: str | None) -> list[str]:
+        identities = (worker.identity for worker in self._hub.get_workers() if not worker.has_old_release)
+        names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
+        return sorted(names, key=lambda name: compute_digest(name.encode()))[:MAX_VOTER_COUNT]
+
+
+def _sample_paths(entries: Sequence[FileEntry], site: str | None) -> list[str]:
+    entries = entries if site is None else [entry for entry in entries if entry.site == site]
+    return [entry.path for entry in entries[:: math.ceil(len(entries) / MAX_SAMPLED_FILE_COUNT) or 1]]

@@ -1,0 +1,206 @@
+"""A snapshot is not published while the workers' mounts lack the marker that the leader's mount shows."""
+
+import asyncio
+import shutil
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.config.deployment import load_config
+from detnewton.datasets.listing import DataLocation
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator.inputs import marker_check
+from detnewton.nodes.coordinator.inputs.marker_check import MarkerCheck
+from detnewton.nodes.coordinator.inputs.snapshots import IncompleteSnapshotError
+from detnewton.nodes.coordinator.inputs.window import list_window
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.worker import listing_requests
+from detnewton.nodes.worker.inventory import Storage
+from detnewton.nodes.worker.listing_requests import ListingResponder
+from detnewton.readers.errors import DataUnavailableError
+from detnewton.training.retrain.messages import WorkerIdentity
+from testing.commands import run_command
+from testing.deployment import run_node
+from testing.snapshot_files import write_hour
+from testing.waiting import wait_until_async
+from tests.nodes.coordinator.idle_leader import submit_snapshot
+
+
+class Pool:
+    """Stands in for the hub. Each worker has its own copy of the leader's root as its mount."""
+
+    def __init__(self, root, markers=("_SUCCESS",), sites=()):
+        self.root, self.sites, self.workers, self.responders = root, sites, [], {}
+        self.check = MarkerCheck(self)
+        for directory in (root / "leader" / site / f"hour-{hour}" for site in sites or [""] for hour in (1, 2)):
+            directory.mkdir(parents=True)
+            for name in (*(f"part-{index}.parquet" for index in range(4)), *markers):
+                (directory / name).write_text("rows")
+
+    def get_roots(self, name):
+        site_roots = {site: str(self.root / name / site) for site in self.sites}
+        return {"site_roots": site_roots} if site_roots else {"root": str(self.root / name)}
+
+    def add_worker(self, *absent_patterns, site="east", is_private=False, has_old_release=False):
+        identity = WorkerIdentity(f"worker-{len(self.workers)}", site)
+        shutil.copytree(self.root / "leader", mount := self.root / identity.name)
+        for path in [path for pattern in absent_patterns for path in mount.glob(pattern)]:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        storage = Storage(DataLocation(**self.get_roots(identity.name)), identity, "_SUCCESS", is_private)
+        self.responders[identity.name] = ListingResponder(storage, self.check.add_report)
+        self.workers.append(SimpleNamespace(identity=identity, has_old_release=has_old_release))
+
+    def get_workers(self):
+        return self.workers
+
+    def send_listing_request(self, request):
+        if responder := self.responders.get(request.worker):
+            responder.set_request(request)
+
+    async def check_markers(self, marker=""):
+        spec = RetrainSpec(snapshot="hour-2", manifest=[], settings=TrainingSettings(window=2))
+        listing = list_window(SnapshotSettings(**self.get_roots("leader")), spec, marker)
+        async with asyncio.timeout(30):
+            await self.check.check_markers(listing.location, listing.marker, listing.snapshots)
+
+
+@pytest.fixture(autouse=True)
+def long_timeouts(monkeypatch):
+    monkeypatch.setattr(marker_check, "ANSWER_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(listing_requests, "MARKER_TIMEOUT_SECONDS", 60)
+
+
+MARKER = "hour-2/_SUCCESS"
+
+
+@pytest.mark.parametrize(
+    "workers",
+    [
+        [[MARKER]],
+        [["hour-1/_SUCCESS"]],
+        [[MARKER, "hour-2/part-0.parquet"]],
+        [[], [MARKER], [MARKER]],
+        [["hour-2"], ["hour-2"], [MARKER]],
+    ],
+    ids=["newest", "older", "lost_file", "majority", "others_lack_the_snapshot"],
+)
+async def test_marker_that_most_readers_lack_is_refused(tmp_path, workers):
+    pool = Pool(tmp_path)
+    for patterns in workers:
+        pool.add_worker(*patterns)
+    with pytest.raises(IncompleteSnapshotError, match="has its _SUCCESS file on the leading replica, but not on"):
+        await pool.check_markers()
+
+
+@pytest.mark.parametrize(
+    ("workers", "options"),
+    [
+        ([], {}),
+        ([[], [MARKER]], {}),
+        ([[], ["hour-2"], ["hour-2"]], {}),
+        ([[MARKER, "hour-2/part-[01].parquet"]], {}),
+        ([[MARKER]], {"is_private": True}),
+        ([[MARKER]], {"has_old_release": True}),
+    ],
+    ids=["no_worker", "tie", "stale_workers", "partial_copy", "data_directory", "old_release"],
+)
+async def test_stale_minority_and_copies_do_not_refuse_a_marker(tmp_path, workers, options):
+    pool = Pool(tmp_path)
+    for patterns in workers:
+        pool.add_worker(*patterns, **options)
+    assert await pool.check_markers() is None
+
+
+async def test_workers_check_the_marker_of_the_request(tmp_path):
+    pool = Pool(tmp_path, markers=("_SUCCESS", "_LABELS"))
+    pool.add_worker("hour-2/_LABELS")
+    await pool.check_markers()
+    with pytest.raises(IncompleteSnapshotError, match="_LABELS"):
+        await pool.check_markers("_LABELS")
+
+
+async def test_each_site_decides_on_its_own_root(tmp_path):
+    pool = Pool(tmp_path, sites=("east", "west"))
+    pool.add_worker(f"west/{MARKER}")
+    pool.add_worker(f"west/{MARKER}")
+    await pool.check_markers()
+    pool.add_worker(f"west/{MARKER}", site="west")
+    with pytest.raises(IncompleteSnapshotError, match="'worker-2'"):
+        await pool.check_markers()
+
+
+async def test_objection_stands_while_its_workers_are_disconnected(tmp_path):
+    pool = Pool(tmp_path)
+    pool.add_worker(MARKER)
+    workers = pool.workers
+    for pool.workers in (workers, []):
+        with pytest.raises(IncompleteSnapshotError):
+            await pool.check_markers()
+    pool.workers = workers
+    (tmp_path / "worker-0" / MARKER).touch()
+    await pool.check_markers()
+
+
+async def test_silent_workers_confirm_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(marker_check, "ANSWER_TIMEOUT_SECONDS", 0.01)
+    pool = Pool(tmp_path)
+    pool.add_worker()
+    pool.responders.clear()
+    with pytest.raises(DataUnavailableError, match="no worker has checked its _SUCCESS file"):
+        await pool.check_markers()
+
+
+async def test_worker_with_a_hung_mount_abstains_and_blocks_one_thread(tmp_path, monkeypatch):
+    pool, is_released, has_started, calls = Pool(tmp_path), threading.Event(), threading.Event(), []
+
+    def block_call(*arguments, **_):
+        calls.append(arguments)
+        has_started.set()
+        return is_released.wait(60)
+
+    monkeypatch.setattr(listing_requests, "MARKER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(listing_requests, "has_marker", block_call)
+    pool.add_worker()
+    try:
+        for _ in range(3):
+            await pool.check_markers()
+        assert has_started.wait(30) and len(calls) == 1
+    finally:
+        is_released.set()
+
+
+async def test_leader_publishes_only_once_the_worker_has_the_marker(tmp_path):
+    root, stale_root, config_path = tmp_path / "root", tmp_path / "stale", tmp_path / "deployment/deployment.toml"
+    write_hour(root, 1, 1)
+    shutil.copytree(root, stale_root)
+    (root / "hour-1/_SUCCESS").unlink()
+    with PortReservations() as ports:
+        address = f"--replica={HOST}:{ports.reserve_free_port()}"
+        assert run_command("init", config_path.parent, "--data", root, address).returncode == 0
+        leader_path = config_path.with_name("leader.toml")
+        leader_path.write_text(config_path.read_text().replace(f'"{root}"', f'"{stale_root}"'))
+        async with open_replica(load_config(leader_path), "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task, leader = tasks.create_task(replica.run()), replica.leader
+            with run_node("worker", "--config", config_path, "--name=pool-default", "--threads=1"):
+                await wait_until_async(lambda: leader.term and leader.hub.get_workers())
+                retrain_id = await submit_snapshot(leader.term, None, "hour-1")
+
+                def get_attempt():
+                    return leader.term.saved_state.retrains[retrain_id].attempt
+
+                def has_objection():
+                    progress = leader.get_live_state(includes_workers=False).running.get(retrain_id)
+                    return progress and "on the leading replica, but not on 1 of the 1" in progress.reason
+
+                await wait_until_async(lambda: has_objection() or get_attempt().finished_at)
+                assert get_attempt().state is RetrainState.RUNNING
+                (root / "hour-1/_SUCCESS").touch()
+                await wait_until_async(lambda: get_attempt().finished_at)
+                assert get_attempt().state is RetrainState.PUBLISHED
+            task.cancel()
