@@ -262,3 +262,19 @@ def test_no_row_counts_twice_under_random_moves_faults_and_failovers(seed):
                 assert rows == list(owners)
                 checked_count += 1
     assert checked_count
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_listing_that_is_repeated_to_a_new_leader_does_not_answer_a_joined_request(is_registered):
+    stored = register_shard().stored if is_registered else None
+    retrain = PrivateDiskRetrain(stored, context=replace(LATER_REQUEST, queue_position=REQUEST.request_revision))
+    retrain.paused_workers.add("s")
+    for name in ("s", "standby"):
+        retrain.set_files(name, CURRENT)
+    retrain.advance_time()
+    assert retrain.list_awaited_names() == ["s"]
+    retrain.members.disconnect_worker("s")
+    assert not any(retrain.get_readers(BEYOND_TIMEOUTS).values()) and "s" not in retrain.stored["hour"].shards
+    retrain.paused_workers.clear()
+    retrain.set_files("s", CORRECTED)
+    assert retrain.get_readers() == {"s/new-0": ["s", "standby"], "s/new-1": ["s"]} and not retrain.list_awaited_names()

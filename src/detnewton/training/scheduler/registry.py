@@ -112,8 +112,13 @@ class ShardRegistry:
         is_changed = expected != new.fingerprints or not (is_same_listing or self._is_confirmed(shard))
         self.registrations[shard] = new
         self._replaced_shards.discard(shard)
-        if shard in self._unlisted_shards:  # A worker repeats its last listing to a new leader.
-            self._unlisted_shards.remove(shard)
+        # A worker repeats the attempt's last listing to a new machine, which may precede a request that has joined.
+        revision = self.context.request_revision
+        may_precede_request = self.context.first_revision < revision and not (
+            old and old.confirmed_revision >= revision
+        )
+        if shard in self._unlisted_shards or may_precede_request:
+            self._unlisted_shards.discard(shard)
             self.awaited_shards.add(shard)
             self.change_count += 1
         if is_changed and len(self._catalog.shards) > 1 and not self.has_exact_sizes:

@@ -235,7 +235,7 @@ class ShardVerifier:
     def _reject_unconfirmed_shard(self, registration: ShardRegistration, designated: ShardCopy | None) -> None:
         self._reject_open_copies(
             f"shard {self._shard.shard!r}: worker {registration.worker!r} has not listed its files since another shard "
-            "registered new ones, which may have the same rows"
+            "registered new ones, which may have the same rows, or since the request was repeated"
         )
         if designated and designated.worker.is_connected and designated.files and designated.listing_digest:
             self._verification.pending_workers.add(designated.worker)
