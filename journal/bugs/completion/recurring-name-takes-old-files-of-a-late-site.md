@@ -15,7 +15,7 @@ A key for every file would not fit in the model's document. A summary has the ra
 times, so no old file is missed. The times are only compared with each other, and need not increase. Above 32 files, two cycles whose ranges overlap, as with constant
 times, count as sharing a file. Records of 0.5.0 have no summaries, and wait while any site's key is unchanged.
 
-**What stays open.** A site that rewrites while an earlier time's retrain is unfinished looks like a correction. [Files that no retrain has listed](unlisted-cycle-passes-as-new.md) need their modification times.
+**What stays open.** A site that rewrites while an earlier time's retrain is unfinished looks like a correction, [until the next period begins](next-period-counts-as-correction.md). [Files that no retrain has listed](unlisted-cycle-passes-as-new.md) need their modification times.
 
 **Tests.** `tests/nodes/coordinator/test_recurring_files.py` and `tests/nodes/coordinator/test_simulated_writer.py`.
 

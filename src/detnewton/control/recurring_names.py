@@ -8,13 +8,23 @@ from msgspec.structs import replace
 from detnewton.control.draft import StateDraft
 from detnewton.control.order import find_last_occurrence
 from detnewton.control.state import FileSet, ModelRecord, Retrain, SnapshotRecord
-from detnewton.formats.file_summaries import FileSummary, compute_earliest_write_time, has_period, is_written_before
+from detnewton.formats.file_summaries import (
+    FileSummary,
+    compute_earliest_write_time,
+    has_period,
+    is_placeholder_time,
+    is_written_before,
+)
 
 
 def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: FileSet, now: float) -> str | None:
     """Return why `retrain` waits, if its snapshot has a file of an earlier time. `record` has the retrain's time."""
     name = retrain.request.snapshot.name
     summaries = files.file_summaries.get(name, {})
+    # A request that follows the rewrite declares it a correction.
+    unrequested = {site: item for site, item in summaries.items() if item.newest_time_ns / 1e9 > retrain.requested_at}
+    if cause := _describe_later_cycle(record, name, retrain.request.pattern, unrequested):
+        return f"{cause}; if that is a correction, submit the retrain again"
     sites = set(_list_earlier_sites(record, summaries))
     if sites and not has_period(retrain.request.pattern) and _is_rewritten_across_times(record, summaries):
         sites.clear()
@@ -54,7 +64,29 @@ def describe_other_cycle(
         sites = {""} if key in (record.key, record.previous_key) and not is_current else set()
     if sites:
         return f"snapshot {name!r} has files of another cycle of its name{_format_sites(sites)}"
-    return _describe_early_writes(name, pattern, summaries, now)
+    return _describe_later_cycle(record, name, pattern, summaries) or _describe_early_writes(
+        name, pattern, summaries, now
+    )
+
+
+def _describe_later_cycle(
+    record: SnapshotRecord, name: str, pattern: str, summaries: Mapping[str, FileSummary]
+) -> str | None:
+    """A replay has all its files after the next period, so those that were recorded first must precede that."""
+
+    def is_late(summary: FileSummary) -> bool:
+        return _recurs_by(pattern, name, summary, summary.newest_time_ns // 10**9)
+
+    sites = {
+        site
+        for site, item in summaries.items()
+        if (recorded := record.file_summaries.get(site)) and recorded.logical_time == item.logical_time
+        if has_period(pattern) and recorded.newest_time_ns < item.newest_time_ns
+        if not is_placeholder_time(recorded.newest_time_ns) and is_late(item) and not is_late(recorded)
+    }
+    return (
+        f"snapshot {name!r} was rewritten{_format_sites(sites)} after its name's next period began" if sites else None
+    )
 
 
 def _describe_early_writes(name: str, pattern: str, summaries: Mapping[str, FileSummary], now: float) -> str | None:

@@ -10,6 +10,7 @@ from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import TrainingSettings
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain
 from testing.shards import build_columns, write_columns
@@ -237,3 +238,52 @@ async def test_marker_of_a_cycle_without_a_retrain_completes_no_new_file(pipelin
     assert await pipeline.request_hour(53) == []
     pipeline.write_files(53, indices=[1], time=compute_unix_time(54))
     assert await pipeline.leader.publish_windows()
+
+
+async def start_retrain(pipeline, hour, write_hour):
+    pipeline.leader.now = compute_unix_time(write_hour)
+    pipeline.write_files(hour, time=compute_unix_time(write_hour))
+    await pipeline.leader.submit_request(format_name(pipeline.pattern, hour), hour)
+    assert pipeline.leader.state.list_running()
+
+
+@pytest.mark.parametrize("sites", [SITES, ["west"]])
+async def test_unfinished_retrain_leaves_the_next_periods_files_to_their_time(pipeline, sites):
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(30)
+    pipeline.write_files(29, sites=sites, time=compute_unix_time(30))
+    assert await pipeline.leader.publish_windows() == []
+    assert "after its name's next period began" in pipeline.leader.state.list_unfinished()[0].attempt.reason
+    pipeline.write_files(29, time=compute_unix_time(30))
+    assert await pipeline.request_hour(29) == [5]
+
+
+@pytest.mark.parametrize(("write_hour", "rewrite_hour"), [(6, 28), (200, 201)], ids=["same_cycle", "replay"])
+async def test_unfinished_retrain_takes_a_correction(pipeline, write_hour, rewrite_hour):
+    await start_retrain(pipeline, 5, write_hour)
+    pipeline.leader.now = compute_unix_time(rewrite_hour)
+    pipeline.write_files(5, time=compute_unix_time(rewrite_hour))
+    assert await pipeline.leader.publish_windows()
+
+
+async def test_request_declares_a_late_rewrite_a_correction(pipeline):
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(31)
+    pipeline.write_files(5, time=compute_unix_time(30))
+    assert await pipeline.leader.publish_windows() == []
+    assert await pipeline.request_hour(5) == [5]
+
+
+@pytest.mark.parametrize(("rewrite_hour", "expected"), [(20, [5, 4, 6]), (31, [5, 4])])
+async def test_window_skips_a_snapshot_that_was_rewritten_in_its_next_period(pipeline, rewrite_hour, expected):
+    await start_retrain(pipeline, 6, 7)
+    assert await pipeline.leader.publish_windows()
+    pipeline.leader.now = compute_unix_time(32)
+    for hour, write_hour in (6, rewrite_hour), (28, 29), (29, 31.5):
+        pipeline.write_files(hour, time=compute_unix_time(write_hour))
+    pipeline.leader.config = replace(pipeline.leader.config, training=TrainingSettings(window=24))
+    await pipeline.leader.submit_request("hour=05", 29)
+    listing = await pipeline.leader.lister.list_files(
+        pipeline.leader.state, pipeline.leader.state.list_running()[0].request, trusts_cache=False
+    )
+    assert [int(snapshot.catalog.snapshot[-2:]) for snapshot in listing.snapshots] == expected
