@@ -18,7 +18,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.relay.process import serve_relay
-from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.dialer import Dialer, HandshakeRequest
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
@@ -222,7 +222,7 @@ class Network(contextlib.AsyncExitStack):
         return self.issue_worker_credentials(name, shard).token
 
     def open_session(self, token):
-        session = create_session(token, self.replica_credentials.tls.ca_certificate_path, [])
+        session = create_session(token, self.replica_credentials.tls.ca_certificate_path, [], HandshakeRequest)
         self.push_async_callback(session.close)
         return session
 

@@ -55,7 +55,12 @@ def build_unauthorized_error() -> web.HTTPUnauthorized:
     )
 
 
-def create_session(token: str, ca_certificate_path: Path | None, urls: Iterable[str]) -> aiohttp.ClientSession:
+def create_session(
+    token: str,
+    ca_certificate_path: Path | None,
+    urls: Iterable[str],
+    request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
+) -> aiohttp.ClientSession:
     """Return a session that sends `token` with every request. `urls` are the servers that it will be used for."""
     for url in urls:
         validate_token_destination(url)
@@ -64,6 +69,7 @@ def create_session(token: str, ca_certificate_path: Path | None, urls: Iterable[
         connector=aiohttp.TCPConnector(ssl=context, limit=0),
         headers={hdrs.AUTHORIZATION: f"Bearer {token}"},
         cookie_jar=aiohttp.DummyCookieJar(),
+        request_class=request_class,
     )
 
 

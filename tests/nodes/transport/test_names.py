@@ -3,6 +3,7 @@
 import time
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 
 from detnewton.nodes.transport import dialer
@@ -83,3 +84,19 @@ async def test_later_process_takes_the_name_from_one_whose_clock_was_ahead(netwo
 
     await wait_until_async(lambda: later.allocation)
     assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]
+
+
+async def test_stated_age_includes_a_slow_connection_setup(network, monkeypatch):
+    replica, connect, delays = await network.start_replica(), aiohttp.TCPConnector.connect, []
+
+    async def connect_slowly(*arguments, **options):
+        delays.append(600)
+        return await connect(*arguments, **options)
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "connect", connect_slowly)
+    clocks = SimpleNamespace(time_ns=time.time_ns, monotonic=lambda: time.monotonic() + sum(delays))
+    monkeypatch.setattr(dialer, "time", clocks)
+    worker = network.start_scripted_worker("shard-0", [replica.url])
+    await wait_until_async(lambda: len(worker.uplink.links) == 2 and replica.get_routes())
+    await wait_until_async(lambda: len(replica.hub._registry.get_connections("shard-0")) == 2)
+    assert replica.hub._registry.get_join_message("shard-0").age_seconds >= sum(delays)

@@ -9,8 +9,10 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
 from functools import partial
+from typing import Any
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from detnewton.concurrency.tasks import run_in_background, run_until_first_exit
 from detnewton.nodes.transport.backoff import Backoff
@@ -53,9 +55,23 @@ _REFUSAL_CAUSES = {
 }
 
 
+class HandshakeRequest(aiohttp.ClientRequest):
+    """Adds the time of the name lookup and of the TCP and TLS handshakes to `AGE_PARAMETER`."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._creation_time = time.monotonic()
+
+    async def send(self, conn: Connection) -> aiohttp.ClientResponse:
+        if age := self.url.query.get(AGE_PARAMETER):
+            delay_milliseconds = round(1000 * (time.monotonic() - self._creation_time))
+            self.url = self.url.update_query({AGE_PARAMETER: int(age) + delay_milliseconds})
+        return await super().send(conn)
+
+
 class Dialer:
     def __init__(self, session: aiohttp.ClientSession, uplink: Uplink, identity: WorkerIdentity | None) -> None:
-        """`identity` is None for a relay."""
+        """`identity` is None for a relay. A worker's `session` needs `HandshakeRequest` as its request class."""
         self._session = session
         self._uplink = uplink
         uplink.worker_name = identity.name if identity else ""

@@ -14,7 +14,7 @@ from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig, parse_byte_count
 from detnewton.datasets.listing import DataLocation
-from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.dialer import Dialer, HandshakeRequest
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.runtime import run_until_signal
 from detnewton.nodes.worker.inventory import Storage
@@ -52,7 +52,9 @@ def run_worker(
     async def serve_leader() -> None:
         worker = WorkerService(Storage(location, identity, marker, is_private), memory_limit, thread_count, preload)
         urls = [*replica_urls, *relay_urls]
-        async with create_session(credentials.token, credentials.ca_certificate_path, urls) as session:
+        async with create_session(
+            credentials.token, credentials.ca_certificate_path, urls, HandshakeRequest
+        ) as session:
             dialer = Dialer(session, worker.uplink, identity)
             if relay_urls:
                 dialing = dialer.connect_relays(ordered_relay_urls, replica_urls if config.direct_fallback else ())
