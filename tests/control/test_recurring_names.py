@@ -171,7 +171,9 @@ def test_waiting_retrain_of_a_leader_whose_clock_was_ahead_never_publishes():
 
 
 NO_PEER_CLOCK = pytest.mark.xfail(
-    strict=True, raises=ApiError, reason="without a peer, a clock that was ahead equals one that is now behind"
+    strict=True,
+    raises=ApiError,
+    reason="without a peer or a worker, a clock that was ahead equals one that is now behind",
 )
 for_each_clock = pytest.mark.parametrize("is_clock_confirmed", [True, pytest.param(False, marks=NO_PEER_CLOCK)])
 

@@ -15,5 +15,4 @@ clock. A leader that a majority contradicts resigns before it fires a due time.
 **Test.** `test_leader_whose_clock_is_behind_does_not_publish_an_hour_that_was_skipped` in `tests/control/test_recurring_names.py`, and
 `tests/nodes/coordinator/test_peer_clocks.py`.
 
-**Cost.** One small request a second from each replica to each peer (not measured). After its clock was ahead, a single replica's schedule of recurring
-names stops until the name in service is due, for at most one cycle, and `status` names the remedy.
+**Cost.** One small request a second from each replica to each peer (not measured). A single replica [needs its workers' clocks](clock-ahead-publication-stops-schedule.md) instead.

@@ -10,8 +10,8 @@ for it would need no permission.
 
 **Limit.** Below a name that was published and then withdrawn, the watermark holds, and `status` names the remedy. That cannot be automatic: a late backfill
 of `hour-3` after a revert from a bad `hour-30`, which must not undo the revert, gives the same names and state as a new hour after a misnamed one.
-A model without any publication has no lower bound, so its schedule takes only the highest name.
 
-**Test.** `test_each_new_snapshot_below_an_unpublished_name_is_submitted_once` and the next in `tests/nodes/coordinator/test_discovery_watermark.py`.
+**Test.** `test_each_new_snapshot_below_an_unpublished_name_is_submitted_once` and the next two in `tests/nodes/coordinator/test_discovery_watermark.py`.
 
 **Cost.** After a rejection, the schedule also tries each skipped snapshot between that one and the one in service, newest first, until one is published.
+Before a model's first publication, that is every snapshot of the series, one for each due time.

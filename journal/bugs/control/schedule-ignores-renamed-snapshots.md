@@ -10,7 +10,7 @@ the old form's still were. It then [published another model's series](schedule-s
 The change was removed rather than refined: a renamed series cannot be told from another model's new series or from a backfill,
 and a wrong guess publishes the wrong data. Taking the newest marker of any form would do so whenever an hour is late.
 
-**Regression.** Release 0.4.0 named the ignored snapshot in `status`. Release 0.5.0 lost that when a schedule came to
+**Regression.** Release 0.4.0 did not follow the new names either, but named the ignored snapshot in `status`. Release 0.5.0 lost that when a schedule came to
 [follow one pattern](../../decisions/snapshot-patterns.md), and the test was changed to assert the silence. A model that wrote none of the code reproduced it.
 
 **Fix.** After two due times without a snapshot, `status` names the newest snapshot of another series, and the remedy. It does so if that series

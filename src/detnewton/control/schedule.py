@@ -148,9 +148,10 @@ def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discov
     """Return whether the newest snapshot has failed, or was rejected or withdrawn, so that it may hide new ones."""
     model, snapshot = state.get_model(model_name), parse_snapshot(discovery.pattern, discovery.name)
     is_queued = any(not snapshot.is_newer_than(item.request.snapshot) for item in state.list_publishing(model_name))
-    if model.publication is None or snapshot.name not in model.snapshots or is_queued:
+    if snapshot.name not in model.snapshots or is_queued:
         return False
-    return snapshot.is_newer_than(model.publication.snapshot) and _is_known_snapshot(state, model_name, snapshot)
+    is_above_served = model.publication is None or snapshot.is_newer_than(model.publication.snapshot)
+    return is_above_served and _is_known_snapshot(state, model_name, snapshot)
 
 
 def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:
@@ -198,7 +199,7 @@ def _discard_future_due_times(draft: StateDraft, model_name: str) -> None:
 def _discard_future_time(draft: StateDraft, due: TrainingRequest, confirmed_time: float | None) -> None:
     """Let `due` follow a recurring name that has its time from a clock that was ahead.
 
-    The current clock may be behind instead. So other replicas must confirm it, unless `due` has the name in service,
+    The current clock may be behind instead. So other nodes must confirm it, unless `due` has the name in service,
     whose next files are newer by either clock.
     """
     model, name, time = draft.state.get_model(due.model), due.snapshot.name, due.snapshot.time

@@ -12,7 +12,6 @@ from detnewton.control.commands import ResetWatermark
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.leadership import operations, schedule
 from testing.commands import run_command
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import write_shards
 from testing.waiting import wait_until
 from tests.nodes.coordinator.idle_leader import publish_active_retrain, run_idle_leader, run_step_at, submit_snapshot
@@ -95,15 +94,16 @@ async def test_each_new_snapshot_below_an_unpublished_name_is_submitted_once(dep
             await publish_active_retrain(term, state)
 
 
-@expect_known_issue("a model without a publication has no lower bound for names")
 async def test_snapshot_below_a_rejected_name_is_submitted_before_the_first_publication(deployment):
     async with run_idle_leader(deployment.config) as term:
         deployment.write_snapshot("hour-100")
         assert await run_schedule(term) == (["hour-100"], "")
         await publish_active_retrain(term, RetrainState.REJECTED)
         deployment.write_snapshot("hour-3")
-        names, problem = await run_schedule(term, 10)
-    check_expectation(names == ["hour-3"], (names, problem))
+        assert await run_schedule(term, 10) == (["hour-3"], "")
+        await publish_active_retrain(term)
+        deployment.write_snapshot("hour-2")
+        assert await run_schedule(term, 20) == ([], "")
 
 
 async def test_delayed_retrain_below_a_rejected_name_is_superseded(deployment):

@@ -97,13 +97,13 @@ class _Process:
         They do not if they contradict that closeness, because one of them is then wrong.
         """
         if self.start_time is not None and other.start_time is not None:
-            difference, wall_difference = self.start_time - other.start_time, self._wall_time - other._wall_time
+            difference, wall_difference = self.start_time - other.start_time, self.wall_time - other.wall_time
             if max(abs(difference), abs(wall_difference) / 2) > _START_TIME_TOLERANCE_SECONDS:
                 return difference > 0
         return self.join.process_id > other.join.process_id
 
     @property
-    def _wall_time(self) -> float:
+    def wall_time(self) -> float:
         """Of the start, by the worker's clock. `process_id` begins with it, in nanoseconds."""
         digits = self.join.process_id[:20]
         return int(digits) / 1e9 if digits.isdecimal() else 0.0
@@ -142,6 +142,10 @@ class Registry:
 
     def get_workers(self) -> list[ConnectedWorker]:
         return [process.routes[process.get_newest_route()] for process in self._processes.values()]
+
+    def list_start_times(self) -> list[tuple[float, float]]:
+        """Return each worker's start by this hub's monotonic clock and by its own wall clock, if both are known."""
+        return [(item.start_time, item.wall_time) for item in self._processes.values() if item.start_time is not None]
 
     def count_workers(self) -> int:
         return len(self._processes)

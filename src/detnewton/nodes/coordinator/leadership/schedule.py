@@ -134,7 +134,8 @@ class ScheduleRunner:
                 f"this replica's clock is {abs(offset_seconds):.0f} s {'ahead of' if offset_seconds > 0 else 'behind'} "
                 f"those of a majority, so it cannot run the schedule of model {self._model_name!r}; synchronize it"
             )
-        return None if offset_seconds is None else now + tolerance_seconds
+        is_confirmed = offset_seconds is not None or self._term.peer_clocks.is_setback_confirmed(tolerance_seconds)
+        return now + tolerance_seconds if is_confirmed else None
 
     def _is_preload_due(self, settings: ScheduleSettings, now: float) -> bool:
         remaining_seconds = compute_due_time(settings, now, 1) - now
@@ -173,11 +174,9 @@ class ScheduleRunner:
     async def _find_lower_snapshot(self, settings: ScheduleSettings, newest: Discovery) -> Discovery | None:
         """Return the newest snapshot below `newest` that has had no retrain, and may replace the model in service."""
         model = self._term.state.get_model(self._model_name)
-        if model.publication is None or (served_time := model.publication.snapshot.time) is None:
-            return None
-        search = partial(
-            self._find_newest_snapshot, settings.marker, newest.pattern, served_time.value, model.snapshots
-        )
+        served_time = model.publication.snapshot.time if model.publication else None
+        above = served_time.value if served_time else None
+        search = partial(self._find_newest_snapshot, settings.marker, newest.pattern, above, model.snapshots)
         if (lower := await self._search_timeout.run_call(search, settings.interval_seconds)) is None:
             return None
         if describe_rollback(model, parse_snapshot(newest.pattern, lower[0])) is None:
