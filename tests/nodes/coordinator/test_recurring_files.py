@@ -21,10 +21,11 @@ SITES = "east", "west"
 
 
 class Pipeline:
-    def __init__(self, directory, pattern="hour=%H"):
+    def __init__(self, directory, pattern="hour=%H", **snapshot_settings):
         self.directory, self.times, self.pattern = directory, itertools.count(1), pattern
         roots = {site: str(directory / site) for site in SITES}
-        self.leader = SimulatedLeader(Case("site_roots", "marker", "_SUCCESS", pattern, False), {"site_roots": roots})
+        case = Case("site_roots", "marker", "_SUCCESS", pattern, False)
+        self.leader = SimulatedLeader(case, {"site_roots": roots, **snapshot_settings})
 
     def write_files(self, hour, indices=(0,), sites=SITES, time=None, markers=("_SUCCESS",)):
         for site in sites:
@@ -215,7 +216,15 @@ async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_time
 
 @pytest.mark.parametrize(
     "markers",
-    [(), pytest.param(("_SUCCESS",), marks=expect_known_issue("a marker is compared even if it is optional"))],
+    [
+        (),
+        pytest.param(
+            ("_SUCCESS",),
+            marks=expect_known_issue(
+                "in its second cycle, a writer that rewrites its marker last gives the same listing"
+            ),
+        ),
+    ],
 )
 def test_unchanged_optional_marker_does_not_block_latest(start_cluster, tmp_path, markers):
     write_columns(path := tmp_path / "data/latest/part.parquet", build_columns(seed=0))
@@ -287,3 +296,22 @@ async def test_window_skips_a_snapshot_that_was_rewritten_in_its_next_period(pip
         pipeline.leader.state, pipeline.leader.state.list_running()[0].request, trusts_cache=False
     )
     assert [int(snapshot.catalog.snapshot[-2:]) for snapshot in listing.snapshots] == expected
+
+
+@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
+@pytest.mark.parametrize("requires_marker", [False, True])
+async def test_optional_marker_that_predates_an_accepted_cycle_blocks_no_later_one(tmp_path, pattern, requires_marker):
+    pipeline = Pipeline(tmp_path, pattern, require_marker=requires_marker)
+    leader = pipeline.leader
+
+    async def write_cycle(hour, markers=(), **options):
+        leader.now = compute_unix_time(hour + 1)
+        pipeline.write_files(hour, time=leader.now, markers=markers)
+        await leader.submit_request(format_name(pattern, hour), hour, **options)
+        return bool(await leader.publish_windows())
+
+    assert await write_cycle(5, ["_SUCCESS"]) and not await write_cycle(29)
+    assert await write_cycle(29, allows_older=True)
+    assert [await write_cycle(hour) for hour in (53, 77)] == [not requires_marker] * 2
+    assert not await pipeline.is_published(101)
+    assert await write_cycle(125, ["_SUCCESS"]) and not await write_cycle(149)
