@@ -1,9 +1,16 @@
 """Only a shard of the newest snapshot that both attempts know can show a correction."""
 
+from contextlib import nullcontext
+
 import pytest
 
+from detnewton.control.attempts import decide_outcome
+from detnewton.control.commands import RecordContent
+from detnewton.control.errors import LowerCoverageError
 from detnewton.formats.content_digests import compute_content_digest, has_changed_shard
+from detnewton.formats.reports import Outcome, RetrainState
 from testing.known_issues import check_expectation, expect_known_issue
+from tests.control.world import World
 
 NEWEST, OLDER = {"a": [("a/0", "1")], "b": [("b/0", "2")]}, {"a": [("a/0", "3")], "b": [("b/0", "4")]}
 
@@ -24,3 +31,21 @@ def test_changed_file_of_an_older_snapshot_is_a_correction():
     first, second = (compute_content_digest([NEWEST, older]) for older in (OLDER, OLDER | {"a": [("a/0", "5")]}))
     assert first != second
     check_expectation(has_changed_shard(first, second), (first, second))
+
+
+@pytest.mark.parametrize(("fingerprint", "is_correction"), [("1", False), ("5", True)])
+def test_correction_is_relative_to_the_model_in_service_and_not_to_a_rejected_one(fingerprint, is_correction):
+    world = World(hours=(1,))
+
+    def start_attempt(content):
+        retrain_id = world.submit("hour-1")
+        number = world.get_attempt(retrain_id).number
+        world.apply(RecordContent(retrain_id, number, compute_content_digest([content]), 0))
+        return retrain_id
+
+    assert start_attempt(NEWEST) and world.finish()
+    assert start_attempt(NEWEST | {"a": [("a/0", "5")]}) and world.finish(RetrainState.REJECTED)
+    retrain_id = start_attempt({"a": [("a/0", fingerprint)], "b": []})
+    with nullcontext() if is_correction else pytest.raises(LowerCoverageError):
+        outcome = decide_outcome(world.state, retrain_id, Outcome(state=RetrainState.PUBLISHED, reason=""), 0.95)
+        assert outcome.state is RetrainState.PUBLISHED

@@ -197,8 +197,8 @@ def _must_keep_coverage(retrain: Retrain, served: Publication) -> bool:
     earlier_keys = earlier_files.window_keys if earlier_files else {}
     has_same_keys = all(earlier_keys.get(name, key) == key for name, key in files.window_keys.items())
     is_correction = files.snapshot_key != served.snapshot_key or not has_same_keys
-    if retrain.result:
-        is_correction |= has_changed_shard(retrain.result.content_digest, retrain.attempt.content_digest)
+    served_digest = served.content_digest or (retrain.result.content_digest if retrain.result else "")
+    is_correction |= has_changed_shard(served_digest, retrain.attempt.content_digest)
     return retrain.attempt.origin is Origin.RETURNED_DATA or not is_correction
 
 

@@ -39,6 +39,7 @@ def publish_attempt(draft: StateDraft, retrain: Retrain, coverage: float) -> Non
         snapshot=request.snapshot,
         coverage=coverage,
         snapshot_key=attempt.files.snapshot_key,
+        content_digest=attempt.content_digest,
         request_revision=retrain.request_revision,
     )
     served = model.publication
@@ -114,13 +115,15 @@ def choose_version(draft: StateDraft, source: TrainedVersion, version: int) -> N
     """Put a copy of `source` in service as `version`, by an operator's decision."""
     retrain, (snapshot, pattern) = find_source_retrain(draft.state, source), _identify_snapshot(draft.state, source)
     attempts = (retrain.attempt, retrain.result) if retrain else ()
-    files = next((a.files for a in attempts if a and a.rounds and a.rounds[-1].version == source.version), None)
+    chosen = next((a for a in attempts if a and a.rounds and a.rounds[-1].version == source.version), None)
+    files = chosen.files if chosen else None
     publication = Publication(
         version=version,
         retrain_id=retrain.id if retrain else source.retrain_id,
         snapshot=snapshot,
         coverage=source.coverage,
         snapshot_key=files.snapshot_key if files else source.snapshot_key,
+        content_digest=chosen.content_digest if chosen else "",
         chosen_version=source.version,
     )
     _replace_publication(draft, source.model, publication, source.label, pattern)

@@ -275,6 +275,8 @@ class Publication(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     snapshot: SnapshotId
     coverage: float = 1.0
     snapshot_key: str = ""
+    content_digest: str = ""
+    """`Attempt.content_digest`, if it is known."""
     request_revision: int = 0
     """Of the request or the decision that put it in service."""
     chosen_version: int | None = None
