@@ -208,3 +208,19 @@ async def test_configured_marker_with_content_is_no_data_file(leader, tmp_path):
     async with leader.watch_files() as watcher:
         assert [[shard.shard for shard in item.shards] for item in leader.window.catalogs] == [["a", "b"]] * 2
         assert await watcher.wait_until_confirmed()
+
+
+async def test_slow_listing_of_a_repetition_does_not_undo_a_later_correction(leader, tmp_path, monkeypatch):
+    retrain_id, list_files = await leader.submit_retrain(), leader.term.lister.list_files
+
+    async def list_before_correction(*arguments, **options):
+        monkeypatch.setattr(leader.term.lister, "list_files", list_files)
+        outdated = await list_files(*arguments, **options)
+        (tmp_path / "hour-2/b.parquet").unlink()
+        await leader.submit_retrain()
+        return outdated
+
+    monkeypatch.setattr(leader.term.lister, "list_files", list_before_correction)
+    async with asyncio.timeout(30):
+        await leader.submit_retrain()
+    assert leader.term.state.retrains[retrain_id].attempt.files.file_count == 1

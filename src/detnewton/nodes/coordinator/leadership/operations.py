@@ -6,10 +6,17 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
-from detnewton.control.commands import CancelRetrain, ConfirmVersion, OperatorDecision, PublishVersion, SubmitRetrain
+from detnewton.control.commands import (
+    CancelRetrain,
+    ConfirmVersion,
+    Listing,
+    OperatorDecision,
+    PublishVersion,
+    SubmitRetrain,
+)
 from detnewton.control.draft import StateDraft
 from detnewton.control.errors import ApiError
-from detnewton.control.state import Retrain
+from detnewton.control.state import FileSet, Retrain
 from detnewton.control.transitions import check_minimum_revision
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.inputs.listing import identify_files
@@ -27,10 +34,26 @@ from detnewton.storage.log.entry import Channel, Entry
 
 
 async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
-    """Execute `command` with a current listing, and return the retrain's id.
+    """Execute `command` with a current listing, and return the retrain's id."""
+    request, retrain_id = command.request, command.request.compute_id()
+    while True:
+        start_revision, listed = term.state.revision, await _add_listing(term, command)
+        async with term.lock_writes((request.model, request.publish), is_request=True):
+            if not _is_listing_superseded(term.state.retrains.get(retrain_id), listed.listing, start_revision):
+                term.requested_ids |= {retrain.id for retrain in term.state.list_running()} & {retrain_id}
+                await term.save_command(listed)
+                return retrain_id
 
-    A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here.
-    """
+
+def _is_listing_superseded(retrain: Retrain | None, listing: Listing, start_revision: int) -> bool:
+    """Return whether a request has fixed other files since `start_revision`, at which `listing` began."""
+    if retrain is None or retrain.request_revision <= start_revision or retrain.attempt.files is None:
+        return False
+    return not (isinstance(listing, FileSet) and listing.has_same_keys(retrain.attempt.files))
+
+
+async def _add_listing(term: LeaderTerm, command: SubmitRetrain) -> SubmitRetrain:
+    """A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here."""
     request, retrain_id = command.request, command.request.compute_id()
     try:
         if retrain_id in term.state.retrains:
@@ -42,11 +65,7 @@ async def submit_retrain(term: LeaderTerm, command: SubmitRetrain) -> str:
         if isinstance(error, FirstSnapshotAbsentError):  # Otherwise its first file would count as all of it.
             request = replace(request, markers=tuple(marker or SUCCESS_MARKER for marker in request.markers))
         command = replace(command, request=request, listing=str(error))
-    command = replace(command, unusable_version=await _find_unusable_version(term, retrain_id))
-    async with term.lock_writes((request.model, request.publish), is_request=True):
-        term.requested_ids |= {retrain.id for retrain in term.state.list_running()} & {retrain_id}
-        await term.save_command(command)
-    return retrain_id
+    return replace(command, unusable_version=await _find_unusable_version(term, retrain_id))
 
 
 async def _find_unusable_version(term: LeaderTerm, retrain_id: str) -> int | None:
