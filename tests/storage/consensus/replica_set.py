@@ -122,16 +122,17 @@ class ReplicaSet(contextlib.ExitStack):
 
         return wait_until(find_leader)
 
-    def call_member(self, name, method, **body):
+    def call_member(self, name, method, timeout_seconds=60, **body):
         async def call_gateway():
-            async with open_gateway(self.directory / name / "consensus") as gateway:
+            async with asyncio.timeout(timeout_seconds), open_gateway(self.directory / name / "consensus") as gateway:
                 return await gateway.call_method(method, body, dict)
 
         return asyncio.run(call_gateway())
 
     def try_member_call(self, name, method, **body):
-        with contextlib.suppress(GatewayError):
-            return self.call_member(name, method, **body)
+        """Return None on an error. etcd never answers a membership change that Raft has dropped."""
+        with contextlib.suppress(GatewayError, TimeoutError):
+            return self.call_member(name, method, self.timeouts.write, **body)
 
     def wait_for_raft_leader(self, names):
         def is_raft_leader(name):

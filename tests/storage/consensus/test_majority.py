@@ -55,6 +55,8 @@ def test_replica_rejoins_while_another_has_stopped_as_a_learner(start_replica_se
 
 def test_voter_is_added_after_concurrent_removals(start_replica_set):
     replicas = start_replica_set(5)
+    for name in "de":
+        replicas.exempt_from_eviction(name)  # An eviction would add a voter too.
     replicas.kill_replicas("de")
 
     def remove_members():
