@@ -8,11 +8,11 @@ Found by a review of the checks on etcd's database, and shown by a test that rep
 
 **Fix.** Each replica watches all keys, and records each value as etcd applies it. It reads every key when the watch starts.
 
-**Failed attempt.** Starting the watch on the interval of the other background tasks missed the writes of the first second.
+The watch starts before the member's database is compared with the others', so that comparison verifies what was read, and the records last until the member stops.
 
-**Limit.** Damage with a valid checksum can still pass in the milliseconds between a member's verification and the start of that watch. A record is written once, so no lost, torn or
-stale write of the same database produces one.
+**Failed attempts.** Starting the watch on the interval of the other background tasks missed the writes of the first second. Starting it when the member became ready left the
+milliseconds after the comparison, and forgot the records whenever the quorum was lost.
 
-**Test.** `tests/storage/consensus/test_unread_damage.py`.
+**Test.** `tests/storage/consensus/test_unread_damage.py`. Its second test holds a member between the comparison and readiness.
 
 **Cost.** One more watch on each replica; not measured by itself.

@@ -20,6 +20,7 @@ from aiohttp import web
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.security.credentials import CredentialLayout
+from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.recovery.reconfiguration import ChangeDelayedError
 from detnewton.storage.consensus.service import open_consensus
@@ -98,6 +99,19 @@ def install_eviction_exemptions(directory):
     ]
 
 
+def install_readiness_delay(data_directory):
+    """While the file NAME.delayed exists, keep a verified member from becoming ready, and create NAME.verified."""
+    record_data_release = EtcdMember.record_data_release
+
+    def record_after_delay(member):
+        while data_directory.with_suffix(".delayed").exists():
+            data_directory.with_suffix(".verified").touch()
+            time.sleep(0.02)
+        record_data_release(member)
+
+    EtcdMember.record_data_release = record_after_delay
+
+
 async def run_replica(config, name, data_directory, layout):
     async def repair_archive(is_forced):
         """A test delays the repair by creating a file."""
@@ -134,4 +148,5 @@ if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
     config = msgspec.json.decode(config_json, type=ConsensusConfig)
     install_eviction_exemptions(Path(data_directory).parent)
+    install_readiness_delay(Path(data_directory))
     uvloop.run(run_replica(config, name, Path(data_directory), CredentialLayout(credential_directory)))

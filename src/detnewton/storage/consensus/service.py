@@ -160,7 +160,6 @@ async def _open_replicated(
             async with AsyncExitStack() as stack:
                 stack.push_async_callback(peers.cancel_probes)
                 await stack.enter_async_context(run_in_background(supervisor.supervise_member()))
-                await stack.enter_async_context(run_in_background(store.record_values()))
                 for description, action in actions.items():
                     await stack.enter_async_context(run_in_background(run_periodically(description, action, interval)))
                 stack.push_async_callback(supervisor.runner.transfer_leadership)

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_in_background, run_periodically, wait_for_first
+from detnewton.concurrency.tasks import run_in_background, run_periodically, wait_for_event
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.encoding import (
     CorruptValueError,
@@ -72,7 +72,7 @@ class EtcdStore(Store):
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
         self._last_entries: dict[str, StoreEntry] = {}
-        """By key, since the member last became ready: a restart can reuse revisions."""
+        """By key, since `record_values` was entered: a restart can reuse revisions."""
         self._raft_term = 0
         self._get_minimum_voter_count = get_minimum_voter_count
         self._has_enough_voters = True
@@ -80,8 +80,6 @@ class EtcdStore(Store):
 
     def set_problem(self, problem: str | None) -> None:
         """While `problem` is not None, every request fails at once with that message, and watches are silent."""
-        if problem != self._problem:
-            self._last_entries.clear()
         self._problem = problem
         self._problem_changes.notify_waiters()
 
@@ -152,24 +150,30 @@ class EtcdStore(Store):
             async for _ in self.gateway.stream_changes(*get_key_bounds(prefix)):
                 changed.set()
 
-    async def record_values(self) -> None:
-        """Pass every value to `_decode_entry` until cancelled, so that a later read has one to be compared with."""
+    @asynccontextmanager
+    async def record_values(self) -> AsyncIterator[None]:
+        """Pass every value to `_decode_entry`, so that a later read has one to be compared with.
 
-        async def record_while_ready() -> None:
-            while self._problem is not None:
-                await self._problem_changes.get_next_change().wait()
-            await wait_for_first(self._problem_changes.get_next_change().wait(), self._record_changes())
+        Enter before the database is compared with the other members', which verifies the values read on entry.
+        """
+        self._last_entries.clear()
+        has_read_values, timeout_seconds = asyncio.Event(), self._timeouts.unresponsive_member
+        record_changes = partial(self._record_changes, has_read_values)
+        async with run_in_background(run_periodically("recording etcd's values", record_changes, _RECONNECT_INTERVAL)):
+            if not await wait_for_event(has_read_values, timeout_seconds):
+                raise StoreUnavailableError(f"etcd did not return its values within {timeout_seconds} s")
+            yield
 
-        await run_periodically("recording etcd's values", record_while_ready, _RECONNECT_INTERVAL)
-
-    async def _record_changes(self) -> None:
+    async def _record_changes(self, has_read_values: asyncio.Event) -> None:
         """A watch gets each value as etcd applies it, and not from the database."""
         with suppress(GatewayError, StoreUnavailableError):
             async for items in self.gateway.stream_changes(*get_key_bounds("")):
                 for item in items:
                     self._decode_entry(item)
                 if not items:  # The watch has been created.
-                    await self.verify_checksums()
+                    with suppress(CorruptValueError):  # It is recorded in `corruption`.
+                        await self.verify_checksums()
+                    has_read_values.set()
 
     async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
         self.check_ready()
@@ -286,7 +290,7 @@ class EtcdStore(Store):
         try:
             entry = decode_entry(item)
             last = self._last_entries.get(entry.key, entry)
-            if self._problem is None and last.revision == entry.revision and last.value != entry.value:
+            if last.revision == entry.revision and last.value != entry.value:
                 raise CorruptValueError(f"etcd's value of {entry.key!r} has changed without a write: a disk is corrupt")
         except CorruptValueError as error:
             self.corruption = str(error)

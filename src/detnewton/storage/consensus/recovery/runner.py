@@ -155,11 +155,12 @@ class MemberRunner:
                 cluster_id = (await self._wait_until_serving()).header.cluster_id
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
-        await self._verify_database(start.witness_names if isinstance(start, Resume) else frozenset())
-        await asyncio.to_thread(self._member.record_data_release)
-        self._member.boot_record.record_quorum(cluster_id, self._peers.membership.current.generation)
-        self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
-        await wait_for_first(self._monitor_member(), self._monitor_database())
+        async with self._store.record_values():
+            await self._verify_database(start.witness_names if isinstance(start, Resume) else frozenset())
+            await asyncio.to_thread(self._member.record_data_release)
+            self._member.boot_record.record_quorum(cluster_id, self._peers.membership.current.generation)
+            self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
+            await wait_for_first(self._monitor_member(), self._monitor_database())
 
     async def _confirm_database(self, witness_names: frozenset[str] = frozenset()) -> DatabaseComparison:
         """Compare the database, and treat it as the member's own if it is confirmed."""
@@ -173,7 +174,8 @@ class MemberRunner:
 
     async def _verify_database(self, witness_names: frozenset[str]) -> None:
         """Return once a majority of the configured replicas has the same database."""
-        await self._store.verify_checksums()
+        if self._store.corruption:
+            raise MemberError(self._store.corruption)
         try:
             async with asyncio.timeout(self._timeouts.unresponsive_member):
                 while True:
