@@ -126,7 +126,7 @@ async def test_damaged_file_is_skipped_only_on_request(start_replicas, tmp_path,
     digests["document"] = replica.index.read_root(replica.index.read_state().head).documents["queue"]
     flip_byte(replica.index.blobs.get_path(digests[damaged]) if damaged in digests else replica.index.path / damaged)
     if damaged == "document":
-        flip_byte(replica.index.spare_path / digests[damaged])
+        flip_byte(replica.index.spare_blobs.get_path(digests[damaged]))
     with pytest.raises(CorruptFileError, match="--skip-damaged"):
         create_backup(replica.data_directory, tmp_path / "backup")
     omissions = create_backup(replica.data_directory, tmp_path / "backup", skips_damaged=True).omissions

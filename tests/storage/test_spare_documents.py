@@ -1,7 +1,11 @@
 """A single replica repairs its control state from a second copy."""
 
+import os
+import shutil
+
 import pytest
 
+from detnewton import files
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.backup.operations import create_backup, restore_backup
 from tests.storage.replicas import FENCE, flip_byte, read_documents
@@ -24,6 +28,39 @@ async def test_single_replica_starts_with_damaged_control_state(start_replicas, 
         await replica.start()
         assert await read_documents(replica) == DOCUMENTS
         await replica.stop()
+
+
+async def test_second_copy_survives_a_power_loss_just_after_the_commit(start_replicas, monkeypatch, tmp_path):
+    [replica] = await start_replicas(1)
+    synced_versions, fsync = set(), os.fsync
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        synced_versions.add(((status := os.fstat(descriptor)).st_ino, status.st_mtime_ns))
+
+    async def commit_and_copy_synced_files(send_request):
+        revision = await send_request()
+        shutil.copytree(replica.index.path, tmp_path / "image")
+        for path in (replica.index.path / "spare").glob("*"):
+            if (path.stat().st_ino, path.stat().st_mtime_ns) not in synced_versions:
+                (tmp_path / "image/spare" / path.name).unlink()
+        return revision
+
+    monkeypatch.setattr(files, "is_sync_enabled", True)
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    await replica.log.save_documents({"workers": DOCUMENTS["workers"]}, FENCE)
+    replica.store.on_transaction = commit_and_copy_synced_files
+    await replica.log.save_documents(DOCUMENTS, FENCE)
+    replica.store.on_transaction = None
+    await replica.stop()
+    shutil.rmtree(replica.index.path)
+    (tmp_path / "image").rename(replica.index.path)
+    for path in replica.index.blobs.path.iterdir():
+        flip_byte(path)
+
+    await replica.start()
+
+    assert await read_documents(replica) == DOCUMENTS
 
 
 async def test_second_copy_has_only_the_current_documents(start_replicas):

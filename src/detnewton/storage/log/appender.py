@@ -92,6 +92,7 @@ class Appender:
         head, blobs = build_document_blobs(head.finalize_cluster_id(self._nonce), self._follower.root, changes)
         local, peers = self._archive.local, self._archive.peers
         await replicate_blobs({**blobs, **version_blobs}, local, peers, uses_reserve=not is_round)
+        await self._archive.store_spare_blobs(blobs)
         return head
 
     async def _move_head(self, fence: Condition, head: Head, new_head: Head, subject: str) -> bool | None:

@@ -101,10 +101,10 @@ class VersionIndex:
         self.expiry_path = self.path / "expiry"
         self.schedules_path = self.path / "schedules"
         self.replica_list_path = self.path / "replicas"
-        self.spare_path = self.path / "spare"
         self.versions_path = self.path / "versions"
         self._temporary_directory = self.path / "incoming"
         self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
+        self.spare_blobs = BlobDirectory(self.path / "spare", self._temporary_directory)
         self.packs = PackDirectory(self.path / "packs", self._temporary_directory)
         self.state = state or IndexState()
         self._replica_list: ReplicaList | None = None

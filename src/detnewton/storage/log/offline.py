@@ -160,7 +160,7 @@ def read_document_blobs(indexes: Sequence[VersionIndex], head: Head, *, uses_spa
     """Return the root and the documents of `head` by digest. A running replica deletes superseded ones."""
 
     def read_required_blob(digest: str) -> bytes:
-        spares = (SpareDocuments(index.spare_path).read_blob(digest) for index in indexes if uses_spares)
+        spares = (SpareDocuments(index.spare_blobs).read_blob(digest) for index in indexes if uses_spares)
         if (data := find_blob(indexes, digest) or next(filter(None, spares), None)) is None:
             raise CorruptFileError(f"the control state: {indexes[0].blobs.get_path(digest)} is missing or altered")
         return data

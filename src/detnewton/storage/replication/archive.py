@@ -41,7 +41,12 @@ class Archive:
         """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
         self.document_blobs: Mapping[str, bytes] = {}
         """The root and the documents that the follower holds, from which even a single replica repairs its files."""
-        self._spare_documents = SpareDocuments(self.index.spare_path)
+        self._spare_documents = SpareDocuments(self.index.spare_blobs)
+
+    async def store_spare_blobs(self, blobs: Mapping[str, bytes]) -> None:
+        """Call before the commit of a root and its documents, so that a power loss leaves two copies of each."""
+        if not self.peers:
+            await self.local.run_write(partial(self._spare_documents.add_blobs, blobs))
 
     async def hold_document_blobs(self, blobs: Mapping[str, bytes]) -> None:
         if not self.peers:
