@@ -1,8 +1,10 @@
 """Inspects and restores the replicas of a `RunningCluster`."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from detnewton.storage.backup.operations import restore_backup
+from testing.http import send_request
 
 REPLICA_NAMES = [f"replica-{index}" for index in range(3)]
 
@@ -24,3 +26,9 @@ def list_cancelled_ids(client):
 
 def get_data_directory(cluster, name):
     return Path(cluster.get_node(name)["data_directory"])
+
+
+def send_health_request(url):
+    with suppress(OSError):
+        return send_request(f"{url}/readyz", None)[0]
+    return None

@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-from contextlib import suppress
 
 import msgspec
 import pytest
@@ -17,22 +16,16 @@ from detnewton.storage.consensus.directory import ForeignDiskError
 from detnewton.storage.consensus.store import Put
 from detnewton.storage.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.log.head import HEAD_KEY, build_legacy_head, read_head
-from testing.http import send_request
 from testing.retrains import publish_snapshot
 from testing.snapshot_files import write_snapshots
 from testing.waiting import wait_until, wait_until_async
+from tests.storage.clusters import send_health_request
 from tests.storage.replicas import FENCE, build_commit, flip_byte, read_documents
 
 
 async def stop_replicas(replicas):
     for replica in replicas:
         await replica.stop()
-
-
-def send_health_request(url):
-    with suppress(OSError):
-        return send_request(f"{url}/readyz", None)[0]
-    return None
 
 
 def replace_disk(replica, source_directory):

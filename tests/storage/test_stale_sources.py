@@ -21,7 +21,7 @@ from testing.http import send_request
 from testing.retrains import publish_snapshot
 from testing.snapshot_files import write_snapshots
 from testing.waiting import wait_until, wait_until_async
-from tests.storage.clusters import get_data_directory
+from tests.storage.clusters import get_data_directory, send_health_request
 from tests.storage.replicas import FENCE, PUBLISHED, publish_versions
 
 
@@ -53,6 +53,40 @@ def test_backup_of_a_stopped_replica_names_what_it_lacks(start_cluster, tmp_path
         index.write_replica_list(replace(index.read_replica_list(), ca_certificate=create_ca().certificate))
         with pytest.raises(HistoryUnavailableError, match="replica-0 is running, but its certificate"):
             create_backup(source, tmp_path / "refused")
+
+
+def test_disk_of_another_history_with_as_many_commits_is_no_source(start_cluster, tmp_path):
+    """Both continue one copy of a disk, as two restores by release 0.5.0 do."""
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 2), replica_count=1)
+    directory, abandoned = get_data_directory(cluster, "replica-0"), tmp_path / "abandoned"
+
+    def read_commit_count(path):
+        return VersionIndex(path).read_state().head.sequence_number
+
+    def change_schedule():
+        body = {"enabled": False, "interval_seconds": 3600 + read_commit_count(directory)}
+        wait_until(
+            lambda: send_request(f"{cluster.urls[0]}/v1/schedule", cluster.operator_token, "PUT", body)[0] == 200
+        )
+
+    publish_snapshot(cluster, "hour-0")
+    cluster.kill_node("replica-0")
+    shutil.copytree(directory, tmp_path / "copy")
+    cluster.restart_node("replica-0")
+    publish_snapshot(cluster, "hour-1")
+    for _ in range(10):
+        change_schedule()
+    cluster.kill_node("replica-0")
+    directory.rename(abandoned)
+    (tmp_path / "copy").rename(directory)
+    cluster.restart_node("replica-0")
+    wait_until(lambda: send_health_request(cluster.urls[0]) == 200)
+    while read_commit_count(directory) < read_commit_count(abandoned):
+        change_schedule()
+
+    with pytest.raises(HistoryUnavailableError, match="replica-0"):
+        create_backup(abandoned, tmp_path / "refused")
+    assert create_backup(directory, tmp_path / "backup").omissions == []
 
 
 def test_replica_without_a_quorum_is_a_source_only_with_the_other_disks_or_on_request(start_cluster, tmp_path):

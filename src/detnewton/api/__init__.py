@@ -433,6 +433,8 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
     sequence_number: int = 0
     """Of the last commit, with or without a version, that this replica has stored."""
+    root_digest: str | None = None
+    """Identifies the versions and the control state as of that commit."""
     cluster_id: str | None = None
     """Changed by a restore. None while the replica has stored no commit."""
     cluster_version: int | None = None

@@ -131,17 +131,19 @@ class Replica:
         reason = self.history.problem or self.consensus.problem or ("" if self.log else "starting")
         if time.time() > self.certificate_expiry_time:
             reason = "its certificate or the CA's has expired, so no new connection succeeds: replace the credentials"
+        statistics = self.history.get_statistics()
         return Health(
             replica=self.identity.name,
             is_ready=not reason,
             reason=reason,
             is_leader=self.leader.term is not None,
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
-            latest_version=self.history.get_statistics().version or None,
-            sequence_number=self.history.get_statistics().sequence_number,
-            cluster_version=self.history.get_statistics().cluster_version,
+            latest_version=statistics.version or None,
+            sequence_number=statistics.sequence_number,
+            root_digest=statistics.root_digest,
+            cluster_version=statistics.cluster_version,
             supported_cluster_version=CLUSTER_VERSION,
-            cluster_id=self.history.get_statistics().cluster_id,
+            cluster_id=statistics.cluster_id,
         )
 
     async def confirm_health(self) -> Health:

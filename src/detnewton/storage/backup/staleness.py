@@ -202,6 +202,11 @@ def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
     # The states were read before the answer. Restores up to release 0.5.0 could give two histories one id.
     if health.is_ready and any(source.state.head.sequence_number > health.sequence_number > 0 for source in sources):
         raise HistoryUnavailableError(f"a restore separates the source from {health.replica}, which has fewer commits")
+    heads = [source.state.head for source in sources if source.state.head.sequence_number == health.sequence_number]
+    if health.root_digest and any(head.root_digest != health.root_digest for head in heads):
+        raise HistoryUnavailableError(
+            f"a restore separates the source from {health.replica}, which has another commit {health.sequence_number}"
+        )
     deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
     while missing := _describe_missing_changes(sources, health):
         if time.monotonic() >= deadline:

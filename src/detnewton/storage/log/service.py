@@ -48,6 +48,7 @@ class HistoryStatistics(msgspec.Struct, frozen=True, kw_only=True):
     record_bytes: int
     repaired_count: int
     sequence_number: int
+    root_digest: str | None
     cluster_version: int
     cluster_id: str | None
     """None while the disk holds no commit."""
@@ -160,6 +161,7 @@ class History:
             record_bytes=self._collector.record_bytes if self._collector else 0,
             repaired_count=self._archive.repaired_count,
             sequence_number=self._index.state.head.sequence_number,
+            root_digest=self._index.state.head.root_digest,
             cluster_version=self._index.state.head.cluster_version,
             cluster_id=self._index.state.head.committed_cluster_id,
         )
