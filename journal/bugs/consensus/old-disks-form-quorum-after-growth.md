@@ -22,13 +22,18 @@ that record, and a restored image has no record.
 
 | Alternative, on paper | Why not |
 |---|---|
-| Trust only a process that has kept running | Restarting both services would need an operator |
 | The inode and change time of a file | A directory that is moved back, or a volume's snapshot, keeps both |
 | A lease, with a growth that waits for its end | A lease that outlasts a reboot delays growths by as long, and depends on the clocks |
 
 **Test.** `tests/storage/consensus/test_old_machine_images.py`.
 
 **Limit.** If both replicas moved to other machines, the former machines keep their records until they reboot. Only the first fix protects against starting both again.
+The former machines hold the same bytes, in memory and on disk, as those of a pair that stopped beside a dead replica and restarts. The cluster cannot refuse the growth instead,
+because a move to the same address leaves no trace in it. So every fix must refuse that restart too.
+
+**Failed attempt.** Without the record, only a process that has kept running shows that there was no growth. The former machines then wait, but so does every bare majority
+that restarts together: six tests of such restarts failed, and the reproduction of [a restart with a new configuration](new-configuration-hides-eviction.md) answered 503 again.
+That ordinary outage invites a forced recovery, which can lose versions, so the attempt was undone.
 
 **Cost.** If one replica of three is dead and both other machines reboot, or their pods are replaced, before either has had a quorum again, they wait for the third or for a forced
 recovery. Release 0.5.0 resumed. It writes no record, so the same holds if both are stopped for the upgrade together, as an independent test found. A growth needs every replica upgraded, since 0.5.0 cannot show its configuration.
