@@ -186,11 +186,23 @@ def test_request_with_a_changed_window_does_not_undo_a_revert_after_a_lost_entry
         restored.client.submit_retrain("hour-2", window=3)
 
 
+def restore_without_deletion_entry(start_cluster, original, tmp_path):
+    original.stop()
+    index = VersionIndex(original.state_directory / "replicas/replica-0")
+    versions = range(1, index.read_state().version + 1)
+    [deletion_version] = [version for version in versions if index.read_entry(version).entry.is_removal]
+    flip_byte(index.get_entry_path(deletion_version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", versions.stop]
+    assert run_command("restore", tmp_path / "backup", *target).returncode == 0
+    return start_cluster(tmp_path / "data", replica_count=1, state_directory=tmp_path / "restored")
+
+
 @pytest.mark.parametrize("later_step", ["none", "retrain", "candidate"])
 def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, tmp_path, later_step):
     data_directory = write_snapshots(tmp_path / "data", 2)
     original = start_cluster(data_directory, replica_count=1)
-    client, index = original.client, VersionIndex(original.state_directory / "replicas/replica-0")
+    client = original.client
     client.wait_for_retrain(client.submit_retrain("hour-0", model="deleted"))
     model = publish_snapshot(original, "hour-0")
     client.delete_model("deleted")
@@ -198,15 +210,7 @@ def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, t
         model = publish_snapshot(original, "hour-1")
     elif later_step == "candidate":
         client.wait_for_retrain(client.submit_retrain("hour-1", model="deleted", publish=False))
-    original.stop()
-    versions = range(1, index.read_state().version + 1)
-    [deletion_version] = [version for version in versions if index.read_entry(version).entry.is_removal]
-    flip_byte(index.get_entry_path(deletion_version))
-    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
-    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", versions.stop]
-    assert run_command("restore", tmp_path / "backup", *target).returncode == 0
-
-    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    restored = restore_without_deletion_entry(start_cluster, original, tmp_path)
     assert restored.client.get_model().coefficients == model.coefficients
     assert send_request(f"{restored.urls[0]}/v1/models/published?model=deleted", restored.reader_token)[0] == 404
     restored.stop()
@@ -217,21 +221,13 @@ def test_lost_deletion_entry_does_not_publish_the_deleted_model(start_cluster, t
 def test_lost_deletion_entry_does_not_restore_an_unpublished_model(start_cluster, tmp_path, later_step):
     data_directory = write_snapshots(tmp_path / "data", 1)
     original = start_cluster(data_directory, replica_count=1)
-    client, index = original.client, VersionIndex(original.state_directory / "replicas/replica-0")
+    client = original.client
     for name in ("kept", "deleted"):
         client.wait_for_retrain(client.submit_retrain("hour-0", model=name, max_rounds=2))
     client.delete_model("deleted")
     if later_step == "candidate":
         client.wait_for_retrain(client.submit_retrain("hour-0", model="deleted", publish=False))
-    original.stop()
-    versions = range(1, index.read_state().version + 1)
-    [deletion_version] = [version for version in versions if index.read_entry(version).entry.is_removal]
-    flip_byte(index.get_entry_path(deletion_version))
-    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
-    target = ["--data-directory", tmp_path / "restored/replicas/replica-0", "--minimum-version", versions.stop]
-    assert run_command("restore", tmp_path / "backup", *target).returncode == 0
-
-    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    restored = restore_without_deletion_entry(start_cluster, original, tmp_path)
     for name, expected_status in [("kept", 200), ("deleted", 404)]:
         url = f"{restored.urls[0]}/v1/models/latest?model={name}"
         assert send_request(url, restored.reader_token)[0] == expected_status

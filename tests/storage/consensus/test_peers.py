@@ -1,4 +1,5 @@
 import asyncio
+from contextlib import asynccontextmanager
 
 import aiohttp
 import msgspec
@@ -11,6 +12,7 @@ from detnewton.security.http import create_session
 from detnewton.storage.consensus.membership import Membership, MembershipTracker
 from detnewton.storage.consensus.recovery.messages import Phase, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, PeerError, Peers
+from testing.known_issues import check_expectation, expect_known_issue
 
 
 async def test_error_after_an_invalid_response_does_not_contain_the_token(tmp_path):
@@ -31,19 +33,29 @@ async def test_error_after_an_invalid_response_does_not_contain_the_token(tmp_pa
     assert "secret-token" not in str(raised.value)
 
 
-@pytest.mark.parametrize(("has_read_store", "expected_names"), [(False, "abd"), (True, "abc")])
-async def test_outside_replica_does_not_replace_the_membership_of_the_store(tmp_path, has_read_store, expected_names):
-    """It may have kept running since before a restore, which resets the generation."""
+@asynccontextmanager
+async def serve_reports(names, build_report):
+    """Yield a session, and replicas with `names` that all answer with `build_report()`."""
 
     async def send_report(_):
-        report = Report("d", "", Phase.VOTING, membership=Membership((*replicas[:2], replicas[3]), generation=3))
-        return web.json_response(body=msgspec.json.encode(report))
+        return web.json_response(body=msgspec.json.encode(build_report()))
 
     application = web.Application()
     application.add_routes([web.post(f"{ROUTE_PREFIX}report", send_report)])
     async with TestServer(application) as server, aiohttp.ClientSession() as session:
         url = str(server.make_url(""))
-        replicas = tuple(ReplicaConfig(name, url, f"https://127.0.0.1:{port}") for port, name in enumerate("abcd", 1))
+        replicas = tuple(ReplicaConfig(name, url, f"https://127.0.0.1:{port}") for port, name in enumerate(names, 1))
+        yield session, replicas
+
+
+@pytest.mark.parametrize(("has_read_store", "expected_names"), [(False, "abd"), (True, "abc")])
+async def test_outside_replica_does_not_replace_the_membership_of_the_store(tmp_path, has_read_store, expected_names):
+    """It may have kept running since before a restore, which resets the generation."""
+
+    def build_report():
+        return Report("d", "", Phase.VOTING, membership=Membership((*replicas[:2], replicas[3]), generation=3))
+
+    async with serve_reports("abcd", build_report) as (session, replicas):
         membership = MembershipTracker(config := ConsensusConfig(replicas[:3]), tmp_path)
         membership.has_read_store = has_read_store
         assert await Peers(config, "a", session, membership).fetch_outside_report(replicas[3])
@@ -54,15 +66,10 @@ async def test_outside_replica_does_not_replace_the_membership_of_the_store(tmp_
 async def test_restored_replica_keeps_no_membership_of_an_earlier_history(tmp_path, own_id, expected_names):
     """`c` has run since five replicas became three. The empty disk copies a restored history after its report."""
 
-    async def send_report(_):
-        report = Report("c", "", Phase.VOTING, membership=survivor.build_reported_membership())
-        return web.json_response(body=msgspec.json.encode(report))
+    def build_report():
+        return Report("c", "", Phase.VOTING, membership=survivor.build_reported_membership())
 
-    application = web.Application()
-    application.add_routes([web.post(f"{ROUTE_PREFIX}report", send_report)])
-    async with TestServer(application) as server, aiohttp.ClientSession() as session:
-        url = str(server.make_url(""))
-        replicas = tuple(ReplicaConfig(name, url, f"https://127.0.0.1:{port}") for port, name in enumerate("abcde", 1))
+    async with serve_reports("abcde", build_report) as (session, replicas):
         survivor = MembershipTracker(config := ConsensusConfig(replicas), tmp_path / "c")
         survivor.get_base_cluster_id = lambda: "initial"
         survivor.adopt_membership(Membership(replicas[:3], generation=3))
@@ -75,3 +82,15 @@ async def test_restored_replica_keeps_no_membership_of_an_earlier_history(tmp_pa
         membership.discard_foreign_membership()
     assert membership.current.list_names() == list(expected_names)
     assert MembershipTracker(config, tmp_path).current.list_names() == list(expected_names)
+
+
+@expect_known_issue("a report of release 0.5.0 does not name the history of its set")
+async def test_restored_replica_keeps_no_membership_of_a_survivor_of_release_0_5(tmp_path):
+    def build_report():
+        return Report("c", "", Phase.VOTING, membership=Membership(replicas[:3], generation=3))
+
+    async with serve_reports("abcde", build_report) as (session, replicas):
+        membership = MembershipTracker(config := ConsensusConfig(replicas), tmp_path)
+        membership.get_base_cluster_id = lambda: "restored-"
+        assert await Peers(config, "a", session, membership).fetch_report("c")
+    check_expectation(membership.current.list_names() == list("abcde"), membership.current.list_names())
