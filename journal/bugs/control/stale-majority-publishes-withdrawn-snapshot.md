@@ -16,5 +16,5 @@ directory, as a stale worker does not have it yet; they can then contribute only
 
 **Test.** `tests/nodes/coordinator/test_marker_check.py`.
 
-**Cost.** One round trip for each check, which overlaps the rounds, and one lookup for each snapshot on each asked worker (not measured). A publication waits until a
+**Cost.** One round trip for each check, and one lookup for each snapshot on each asked worker (not measured). A publication waits until a
 connected worker has answered. A complete copy at the root's path needs its marker, unless its worker has `--data-directory`.

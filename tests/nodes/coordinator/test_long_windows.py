@@ -14,6 +14,7 @@ from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.inputs import delegated_listing, snapshots
 from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.retrains.driver import MachineDriver
 from detnewton.storage.log.entry import Channel
 from detnewton.training.scheduler import planning
 from testing.commands import run_command
@@ -131,3 +132,22 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
     await start_next_term(leader)
     await publish_window(cluster, 5, [5, 4, 3])
     assert set(cluster.listed_names) == set(cluster.planned_names) == {"hour-5", "hour-3"}
+
+
+@pytest.mark.parametrize("hour", [2, 1], ids=["newest", "older"])
+async def test_correction_during_the_last_round_is_published(cluster, monkeypatch, hour):
+    build_commit, corrected_hours = MachineDriver.build_commit, []
+
+    async def correct_files(driver):
+        draft = await build_commit(driver)
+        if draft.record.outcome and not corrected_hours:
+            [runner] = cluster.leader._runners.values()
+            assert await asyncio.wait_for(runner._files.wait_until_confirmed(), 60)
+            write_file(cluster.root, hour, 0, row_count=2000)
+            (cluster.root / f"hour-{hour}/_manifest.json").unlink(missing_ok=True)
+            corrected_hours.append(hour)
+        return draft
+
+    monkeypatch.setattr(MachineDriver, "build_commit", correct_files)
+    await publish_window(cluster, 2, [2, 1, 0])
+    assert corrected_hours == [hour]

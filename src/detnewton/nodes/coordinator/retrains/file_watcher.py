@@ -135,7 +135,7 @@ class FileWatcher:
                 self._results.notify_waiters()
 
     def request_check(self) -> None:
-        """Revoke the confirmation, because files were read since. The check runs in the background."""
+        """Revoke the confirmation, so that it needs a later listing. The check runs in the background."""
         self._request_count += 1
         self._deleted_files = None
         self._is_check_requested.set()

@@ -337,12 +337,13 @@ class RetrainRunner:
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Return True once the closed round is saved or discarded, and False if that is interrupted.
 
-        A round with an outcome waits for the checks of the root's files and of the workers' disks.
+        A round with an outcome waits for listings of the root and of the workers' disks that begin after its close.
         """
         await self._save_content(decision)
         start_time = time.monotonic()
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
-        is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
+        is_confirmed = self.is_renewing
+        needs_check = decision.has_new_rows or not (draft.record.outcome is None or self.is_renewing)
         while True:
             async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()
@@ -357,7 +358,7 @@ class RetrainRunner:
                     await self._save_commit(draft.set_version(version), seconds)
             if needs_check:
                 needs_check = False
-                files.request_check()  # It overlaps the next rounds. Any earlier, it would delay the next request.
+                files.request_check()  # Any earlier, it would delay the next request.
             if is_saved:
                 return True
             if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
