@@ -4,7 +4,7 @@
 
 **Cause.** Each listing kept one task in the thread pool that commits and peers' requests also use, and held its page in memory meanwhile.
 
-**Fix.** A replica reads two different pages at a time. A listing that has waited 2 s gets 503, which the client retries on another replica.
+**Fix.** A replica reads two different pages at a time. A waiting listing leaves the queue every 2 s, and joins it again if its client is still connected.
 
 **Measured.** 864 listings of different pages of 50 to 71 versions with 400 features went to the leader of three replicas, on two cores, once in each state. No run had an eviction.
 
@@ -16,6 +16,8 @@
 
 The second was rejected, because clients give up after 3 s and repeat their requests, so the queue would fill with abandoned ones.
 
-**Test.** `test_listings_of_different_pages_are_limited_and_then_refused` in `tests/storage/test_log.py`.
+The third was a regression: of 60 concurrent listings, 31 got 503, while release 0.5.0 answered all. The present rule has not been measured with 864 listings.
 
-**Cost.** Under such a burst, most listings get 503 and must be repeated.
+**Tests.** `test_listings_of_different_pages_are_limited_and_then_refused` in `tests/storage/test_log.py`, and `tests/nodes/coordinator/test_listing_queue.py`.
+
+**Cost.** Under such a burst, listings wait, and not in the order of their arrival.

@@ -7,6 +7,10 @@ class HistoryUnavailableError(DetnewtonError):
     """This replica cannot confirm, read or store the history at present. An append may or may not have been saved."""
 
 
+class ListingQueueTimeoutError(HistoryUnavailableError):
+    """Other listings of versions have kept this one waiting. Nothing has failed, so it can be queued again."""
+
+
 class HistoryConflictError(HistoryUnavailableError):
     """The store's head contradicts a replica's disk: it is of another cluster, rolled back, or diverges."""
 

@@ -17,8 +17,8 @@ from detnewton.storage.consensus.store import Condition, Writes
 from detnewton.storage.errors import (
     CommitDelayedError,
     CommitRejectedError,
-    HistoryUnavailableError,
     InvalidCommitError,
+    ListingQueueTimeoutError,
     UnknownVersionError,
     UploadTooLargeError,
 )
@@ -44,7 +44,7 @@ MAX_PAGE_LENGTH = 1000
 MAX_CONCURRENT_PAGE_COUNT = 2
 """Further listings wait, because each occupies a thread of the pool that commits and peers' requests also need."""
 PAGE_QUEUE_TIMEOUT_SECONDS = 2.0
-"""Below a client's default request timeout, so that the queue holds no listing that its client has abandoned."""
+"""The caller then decides whether to queue again, so that the queue holds no listing that its client has abandoned."""
 
 
 class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
@@ -160,7 +160,7 @@ class VersionLog:
             async with asyncio.timeout(PAGE_QUEUE_TIMEOUT_SECONDS):
                 await self._page_semaphore.acquire()
         except TimeoutError:
-            raise HistoryUnavailableError("too many concurrent listings of versions: try again") from None
+            raise ListingQueueTimeoutError("too many concurrent listings of versions: try again") from None
         try:
             for version in versions:
                 if page:

@@ -29,7 +29,7 @@ from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.leadership import operations
 from detnewton.nodes.coordinator.leadership.term import LeaderTerm
 from detnewton.nodes.coordinator.reporting.versions import describe_version
-from detnewton.storage.errors import HistoryUnavailableError
+from detnewton.storage.errors import HistoryUnavailableError, ListingQueueTimeoutError
 from detnewton.storage.log.entry import Channel, Entry
 from detnewton.storage.log.version_log import VersionLog
 
@@ -138,6 +138,16 @@ async def get_round(call: Call) -> web.Response:
     return create_json_response(entry.summary_json)
 
 
+async def _read_page(call: Call, before: int | None, limit: int) -> list[Entry]:
+    """Wait behind other listings for as long as the client stays connected."""
+    while True:
+        try:
+            return await call.replica.require_log().read_page(before, limit)
+        except ListingQueueTimeoutError:
+            if call.request.transport is None:
+                raise
+
+
 async def _precedes_deletion(call: Call, model_name: str, before: int) -> bool:
     """Return whether any versions of the model below `before` are from before its last deletion."""
     log, deletions = call.replica.require_log(), (await call.replica.read_state()).deletion_revisions
@@ -147,7 +157,7 @@ async def _precedes_deletion(call: Call, model_name: str, before: int) -> bool:
     while published is not None and (oldest_version := published.version) >= before:
         published = await log.read_previous_publication(published.version, model_name)
     while oldest_version is None or oldest_version >= before:  # The rounds before the first publication.
-        page = await log.read_page(oldest_version, 1)
+        page = await _read_page(call, oldest_version, 1)
         if not page or not (oldest_version := page[0].get_state(model_name).get_newest_version()):
             return True
     return False
@@ -160,7 +170,7 @@ async def list_versions(call: Call) -> web.Response:
     if before is not None and await _precedes_deletion(call, query.model, before):
         return create_json_response(VersionList([]))
     entries: list[Entry] = []
-    while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
+    while len(entries) < query.limit and (page := await _read_page(call, before, query.limit)):
         current_entries = list(takewhile(lambda item: not (item.is_removal and item.model_name == query.model), page))
         listed_entries = (entry for entry in current_entries if not (entry.is_renewal or entry.is_checkpoint))
         own_entries = [entry for entry in listed_entries if entry.model_name == query.model]
