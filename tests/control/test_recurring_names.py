@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from detnewton.control import commands
 from detnewton.control.errors import ApiError
 from detnewton.control.planning import YIELD_SECONDS, Activity
 from detnewton.formats.reports import RetrainState
@@ -343,3 +344,16 @@ def test_next_due_time_repeats_the_hour_that_a_request_with_allow_older_has_supe
     world.request_name("hour-09", allows_older=True)
     assert world.finish() and world.is_finished(waiting_id)
     assert world.publish_due_time(5.5) == "hour-05"
+
+
+@pytest.mark.parametrize("due_hours", [(), (4, 5)], ids=["pause_at_once", "pause_after_due_times"])
+def test_future_due_times_of_dated_names_fire_again_after_a_pause(due_hours):
+    world = publish_scheduled_hour(3, pattern="ts=%s")
+    future_ids = [world.fire_due_time(hour, writes_files=False) for hour in (8, 9)]
+    world.now = compute_unix_time(3.5)
+    for hour in due_hours:
+        world.publish_due_time(hour)
+        assert all(map(world.is_finished, future_ids))
+    for is_paused in (True, False):
+        world.apply(commands.SetSchedulePause("default", is_paused, revision=world.state.revision))
+    assert [world.publish_due_time(hour) for hour in (7, 8, 9)] == [f"ts={compute_unix_time(x)}" for x in (7, 8, 9)]

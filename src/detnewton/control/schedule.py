@@ -185,7 +185,7 @@ def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
     name = due.request.model
     for other in draft.state.list_publishing(name):
         is_unproven = not other.attempt.rounds or is_wrapping(other.request.pattern)
-        if other.is_runnable and is_unproven and _is_premature(draft, other, due.request):
+        if is_unproven and _is_premature(draft, other, due.request):
             reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
             interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
             _discard_future_due_times(draft, name)
@@ -319,6 +319,7 @@ def is_paused(state: ClusterState, config: DeploymentConfig, retrain: Retrain) -
 
 def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> None:
     """If the schedule resumes within their interval, or for a follow-up within its deadline, they start again."""
+    has_future_retrain = False
     for retrain in draft.state.list_publishing(command.model):
         if not is_paused(draft.state, draft.config, retrain):
             continue
@@ -329,6 +330,10 @@ def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> 
             schedule = draft.state.get_model(command.model).schedule
             if retrain.id == schedule.last_retrain_id:
                 draft.update_schedule(command.model, fired_due_times=schedule.fired_due_times[:-1], last_snapshot=None)
+            if retrain.requested_at > draft.now:  # The clock was ahead, so its due time is yet to come.
+                has_future_retrain = True
+    if has_future_retrain:
+        _discard_future_due_times(draft, command.model)
 
 
 def preload_snapshot(draft: StateDraft, command: PreloadSnapshot) -> None:
