@@ -4,7 +4,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from testing.known_issues import check_expectation, expect_known_issue
 from tests.datasets.rows import encode_table, train_model, write_files
 
 
@@ -13,14 +12,7 @@ from tests.datasets.rows import encode_table, train_model, write_files
     [
         ("--ids", [b"US ", b"DE ", b"GBR"], ["US ", "DE ", "GBR"], ["US ", "US"], True),
         ("--ids", [True, False, True], ["007", "a", "7"], ["007", "7"], False),
-        pytest.param(
-            "--categorical",
-            [b"US ", b"M\x1aX", b"GBR"],
-            [b"US ", b"DE ", b"GBR"],
-            ["US ", "US"],
-            True,
-            marks=expect_known_issue("one category with a control byte makes the column binary"),
-        ),
+        ("--categorical", [b"US ", b"M\x1aX", b"GBR"], [b"US ", b"DE ", b"GBR"], ["US ", "US"], True),
     ],
     ids=["binary", "boolean", "control_byte"],
 )
@@ -33,4 +25,4 @@ def test_older_hour_does_not_change_which_texts_are_equal(tmp_path, option, olde
         write_files(tmp_path / f"hour-{hour}", {"0.parquet": encode_table(rows), "_SUCCESS": b""})
     model = train_model(tmp_path, tmp_path / "hour-1", "--window", 2, option, "code")
     margins = model.compute_margins({"x": [0.0, 0.0], "code": cells})
-    check_expectation((margins[0] == margins[1]) == expected, margins)
+    assert (margins[0] == margins[1]) == expected

@@ -18,6 +18,7 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.loading.profiling import profile_split
+from detnewton.model.categories import canonicalize_category, format_cell
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.objective.profile import ProfileSum, SplitProfile
 from detnewton.readers.segment_columns import join_segment_parts, read_segment_parts
@@ -105,6 +106,36 @@ def test_padded_binary_text_is_text_beside_blank_unpadded_and_rare_cells(tmp_pat
     model = train_model(tmp_path, categorical=("code",), missing="indicator")
     scores = model.predict_proba({"code": ["US", "DE", "US ", "DE "], "x": [0] * 4})
     assert scores[0] == scores[2] < scores[1] == scores[3] == pytest.approx(0.5, abs=0.02)
+
+
+EQUAL_TEXTS = [["US ", "US", " US", "US\0\0", "US \0"], ["7.0", "7", "7.00 "], ["True", "true "], ["   ", "", "NULL"]]
+
+
+@pytest.mark.parametrize("cross", [None, ("code:x",)])
+@pytest.mark.parametrize("other_cells", [["a"], ["M\x1aX"], ["\x01 ", "\x01\t", "\x01"], ["\t", "\n", " \0\0"]])
+def test_other_categories_do_not_change_which_binary_texts_are_equal(tmp_path, other_cells, cross):
+    groups = [*EQUAL_TEXTS, *([cell] for cell in other_cells)]
+    rates = np.linspace(0.1, 0.9, len(groups))
+    labels = (np.arange(100) < 100 * rates[:, None]).ravel()
+    cells = [group[index % 2 % len(group)].encode() for group in groups for index in range(100)]
+    pq.write_table(pa.table({"code": cells, "x": [0.0] * len(cells), "label": labels}), tmp_path / "rows.parquet")
+    model = train_model(tmp_path, categorical=("code",), cross=cross, missing="indicator")
+    frame = pd.DataFrame({"code": pd.Series([cell for group in groups for cell in group], dtype=object), "x": 0.0})
+    scores, lengths = model.predict_proba(frame), list(map(len, groups))
+    assert len(set(scores)) == len(groups)
+    np.testing.assert_allclose(scores, rates.repeat(lengths), atol=0.02)
+    segments = evaluate_files(model, str(tmp_path / "rows.parquet"), DataSettings(), ["code"]).segments
+    assert sorted(segment.row_count for segment in segments) == [100] * len(groups)
+    if not cross:
+        np.testing.assert_allclose(load_skops(model, tmp_path)(frame), scores)
+        is_listed = [not cell.startswith("US") or "\0" not in cell for cell in frame["code"]]
+        np.testing.assert_allclose(load_onnx(model, tmp_path)(frame), np.where(is_listed, scores, np.nan))
+
+
+@pytest.mark.parametrize(("byte_order", "width"), [("little", 4), ("little", 8), ("big", 4), ("big", 8)])
+def test_packed_integers_are_distinct_categories(byte_order, width):
+    spellings = (format_cell(value.to_bytes(width, byte_order)) for value in range(20_000))
+    assert len({canonicalize_category(spelling, CategoryType.BINARY) for spelling in spellings}) == 20_000
 
 
 @pytest.mark.parametrize("cells", [[1, 2, 3], ["1", "2", "3"]])

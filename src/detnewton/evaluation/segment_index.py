@@ -23,6 +23,8 @@ from detnewton.readers.table_file import RowSpan, TableFile, read_column_parts
 
 MAX_SEGMENT_COUNT = 1_000_000
 _CATEGORY_TYPES = dict.fromkeys([IdType.NUMBER, IdType.INTEGER], CategoryType.BOOLEAN)
+_CATEGORY_ID_TYPES = None, IdType.TEXT, *_CATEGORY_TYPES
+"""Their cells are compared as categories are."""
 
 
 class SegmentIndex:
@@ -86,7 +88,7 @@ class SegmentIndex:
             stored = stored.cast(stored.type.storage_type) if stored.type == pa.uuid() else stored
             values, indices = cells.factorize_categories(stored, name, part)
             id_type = choose_id_type(stored.type) if pa.types.is_fixed_size_binary(stored.type) else None
-            if (id_type := id_type or self._id_types.get(fold_name(name))) in (IdType.BINARY, IdType.UUID):
+            if (id_type := id_type or self._id_types.get(fold_name(name))) not in _CATEGORY_ID_TYPES:
                 values = map(partial(_identify_bytes, id_type), values)
             elif self._keeps_padding(name, stored, part):
                 values = (escape_padding(format_cell(value)) if type(value) is bytes else value for value in values)

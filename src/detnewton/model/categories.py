@@ -26,7 +26,16 @@ _SCIENTIFIC_NUMBER = re.compile(r"[+-]?[0-9]+(?:[.,][0-9]+[eE][+-]?|[eE][+-])[0-
 """Without a fraction or a signed exponent, 12e45 is a hexadecimal hash."""
 EXACT_INTEGER_LIMITS = {np.float16: 2**11, np.float32: 2**24, np.float64: 2**53}
 """The smallest magnitude to which the type rounds two integers."""
-_CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
+_CONTROLS = r"\x00-\x08\x0e-\x1f"
+_SPACES = r"\t-\r" + "".join(character for character in PADDING_CHARACTERS if character >= " ")
+_GRAPHIC = f"[^{_CONTROLS}{_SPACES}]"
+TEXT_CELL = re.compile(
+    rf"(?:[{_SPACES}]*{_GRAPHIC}[^{_CONTROLS}]*\x00?|{_GRAPHIC}(?:[^{_CONTROLS}]*{_GRAPHIC})?\x00+| *|\x00*)"
+)
+"""A whole binary cell that is text: it has no control character, except for a terminating NUL or padding of only NULs.
+
+The pattern is valid for both `re` and RE2.
+"""
 _BOOLEAN_LITERALS = {"false": "0", "true": "1"}
 _BOOLEAN_PAIRS = {"yes", "no"}, {"y", "n"}, {"t", "f"}
 
@@ -63,10 +72,10 @@ def format_cell(cell: Any) -> str:
 
 def canonicalize_category(spelling: str, category_type: CategoryType) -> str:
     """Return the identity of a result of `format_cell`, or raise `InexactCategoryError`."""
-    if category_type is CategoryType.BINARY:
+    if category_type is CategoryType.BINARY and not TEXT_CELL.fullmatch(spelling):
         return spelling
     text = unicodedata.normalize("NFC", spelling.strip(PADDING_CHARACTERS))
-    if category_type is CategoryType.TEXT:
+    if category_type in (CategoryType.TEXT, CategoryType.BINARY):
         if match := _WIDENED_INTEGER.fullmatch(text):
             return match[1]
         return MISSING_CATEGORY if text in NULL_MARKERS else text.lower() if text.lower() in _BOOLEAN_LITERALS else text
@@ -109,14 +118,9 @@ def resolve_category_type(spellings: Collection[str]) -> CategoryType:
     return CategoryType.INTEGER if all(map(_INTEGER.fullmatch, identities)) else CategoryType.TEXT
 
 
-def has_control_character(spelling: str) -> bool:
-    """Return whether a cell of a binary column cannot be text. Fixed-width text may end in NUL bytes."""
-    return _CONTROL_CHARACTER.search(spelling.rstrip(PADDING_CHARACTERS)) is not None
-
-
 def escape_padding(spelling: str) -> str:
-    """Return a text that keeps the padding of `spelling` under the rule of text categories."""
-    if spelling == spelling.strip(PADDING_CHARACTERS):
+    """Return a text whose identity as a text category distinguishes what that of `spelling` as a binary one does."""
+    if spelling == spelling.strip(PADDING_CHARACTERS) or TEXT_CELL.fullmatch(spelling):
         return spelling
     return "".join(
         "".join(f"\\x{byte:02x}" for byte in character.encode()) if character in PADDING_CHARACTERS else character

@@ -29,7 +29,7 @@ class CategoryType(enum.StrEnum):
     INTEGER = enum.auto()
     BOOLEAN = enum.auto()
     BINARY = enum.auto()
-    """Padding bytes count. Release 0.5.0 cannot decode this type."""
+    """As `TEXT`, but every byte counts in a cell that is not text. Release 0.5.0 cannot decode this type."""
 
 
 class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -18,6 +18,8 @@ class IdType(enum.StrEnum):
     """Every byte counts."""
     UUID = enum.auto()
     """16 bytes, or a text that spells them."""
+    TEXT_OR_BINARY = enum.auto()
+    """As in a binary category: `TEXT` for a cell that is text, and `BINARY` for any other."""
 
 
 class StoredIdColumn(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
 TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
 """If files differ. Each of these types also reads the text that another file has for the same id."""
-_ID_TYPES = {CategoryType.TEXT: IdType.TEXT, CategoryType.BINARY: IdType.BINARY}
+_ID_TYPES = {CategoryType.TEXT: IdType.TEXT, CategoryType.BINARY: IdType.TEXT_OR_BINARY}
 
 
 def divide_columns(selected_names: list[str], settings: DataSettings) -> tuple[list[str], tuple[IdField, ...]]:

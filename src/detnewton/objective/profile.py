@@ -14,12 +14,7 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
-from detnewton.model.categories import (
-    InexactCategoryError,
-    canonicalize_category,
-    has_control_character,
-    resolve_category_type,
-)
+from detnewton.model.categories import TEXT_CELL, InexactCategoryError, canonicalize_category, resolve_category_type
 from detnewton.model.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY, is_missing_number
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.objective.buckets import SampleSum
@@ -113,7 +108,7 @@ class ProfileSum:
     def _has_binary_categories(self, name: str) -> bool:
         """Some writers store text as binary, so only a category that cannot be text counts, and no rare one."""
         spellings = (spelling for spelling, count in self._counts[name].items() if count >= MIN_CATEGORY_ROW_COUNT)
-        return name in self._binary_columns and any(map(has_control_character, spellings))
+        return name in self._binary_columns and not all(map(TEXT_CELL.fullmatch, spellings))
 
     def build_encoding(
         self, column_names: list[str], allows_missing: bool, allows_exact_types: bool = True

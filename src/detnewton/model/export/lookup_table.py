@@ -54,10 +54,6 @@ def matches_numbers(term: CategoryTerm) -> bool:
     )
 
 
-def ignores_padding(term: CategoryTerm) -> bool:
-    return term.encoder.matches_values and term.column.category_type is not CategoryType.BINARY
-
-
 def build_lookup_table(term: CategoryTerm) -> dict[str, float]:
     """Return the text of each listed cell that is not unseen, with its coefficient, or NaN if `Model` refuses it."""
     cells: dict[str, object] = {}

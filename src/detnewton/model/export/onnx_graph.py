@@ -17,13 +17,9 @@ from onnx.reference import ReferenceEvaluator
 from onnx.reference.op_run import OpRun
 
 from detnewton.model import Model
-from detnewton.model.categories import EXACT_INTEGER_LIMITS, PADDING_CHARACTERS
-from detnewton.model.export.lookup_table import (
-    build_lookup_table,
-    build_unlisted_pattern,
-    ignores_padding,
-    matches_numbers,
-)
+from detnewton.model.categories import EXACT_INTEGER_LIMITS, PADDING_CHARACTERS, TEXT_CELL
+from detnewton.model.encoding import CategoryType
+from detnewton.model.export.lookup_table import build_lookup_table, build_unlisted_pattern, matches_numbers
 from detnewton.model.export.verification import verify_scores
 from detnewton.model.terms import CategoryTerm, NumericTerm
 
@@ -105,7 +101,11 @@ def _add_exponent_removal(builder: _GraphBuilder, cells: str) -> str:
 def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -> str:
     table = build_lookup_table(term) or {"": term.other_coefficient}  # LabelEncoder needs a key.
     cells = builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1)
-    if ignores_padding(term):
+    is_text = None
+    if term.column.category_type is CategoryType.BINARY:
+        is_text = builder.add_node("RegexFullMatch", cells, pattern=TEXT_CELL.pattern)
+        cells = builder.add_node("Where", is_text, _add_space_removal(builder, cells), cells)
+    elif term.encoder.matches_values:
         cells = _add_space_removal(builder, cells)
     if term.column.category_type and matches_numbers(term):
         cells = _add_exponent_removal(builder, cells)
@@ -118,12 +118,13 @@ def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -
         default_int64=len(table),
     )
     margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
-    if not ignores_padding(term):
+    if not term.encoder.matches_values:
         return margins
     padding = "".join(rf"\x{{{ord(character):x}}}" for character in PADDING_CHARACTERS)
     pattern = f"{build_unlisted_pattern(term)}|(?s:[{padding}].*|.*[{padding}])"
     is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
     is_undecided = builder.add_node("And", is_unlisted, builder.add_node("RegexFullMatch", cells, pattern=pattern))
+    is_undecided = builder.add_node("And", is_undecided, is_text) if is_text else is_undecided
     return builder.add_node("Where", is_undecided, builder.add_constant(math.nan), margins)
 
 

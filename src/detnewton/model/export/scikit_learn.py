@@ -15,13 +15,9 @@ from sklearn.pipeline import Pipeline, make_pipeline, make_union
 from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder, StandardScaler
 
 from detnewton.model import Model
-from detnewton.model.categories import EXACT_INTEGER_LIMITS
-from detnewton.model.export.lookup_table import (
-    build_lookup_table,
-    build_unlisted_pattern,
-    ignores_padding,
-    matches_numbers,
-)
+from detnewton.model.categories import EXACT_INTEGER_LIMITS, TEXT_CELL
+from detnewton.model.encoding import CategoryType
+from detnewton.model.export.lookup_table import build_lookup_table, build_unlisted_pattern, matches_numbers
 from detnewton.model.export.verification import verify_scores
 from detnewton.model.terms import CategoryTerm
 
@@ -29,8 +25,11 @@ _ESCAPED_BYTE = re.compile(rb"\\x([89a-f][0-9a-f])")
 """How a category shows a byte that is not UTF-8."""
 _START, _END = r"(?s)\A[\s\0]*+", r"[\s\0]*\Z"
 _EXACT_TOKEN = r"(?s)\A.*"
-_TEXT_TOKEN = rf"{_START}((?:0|-?[1-9][0-9]*)(?=\.0+{_END})|.*[^\s\0]|)"
+_UNPADDED_TEXT = rf"(?:0|-?[1-9][0-9]*)(?=\.0+{_END})|.*[^\s\0]|"
+_TEXT_TOKEN = rf"{_START}({_UNPADDED_TEXT})"
 """A cell without its padding, and an integer without a fraction of zeros."""
+_BINARY_TOKEN = rf"(?s)\A(?:(?={TEXT_CELL.pattern}\Z)[\s\0]*+)?+((?!{TEXT_CELL.pattern}\Z).*|{_UNPADDED_TEXT})"
+"""The same, but the whole of a cell that is not text."""
 _NUMBER_TOKEN = (
     rf"{_START}(?:\+?0*(?=[0-9]+(?:\.[0-9]+)?{_END}))?(-?[0-9]+(?:\.[0-9]*[1-9](?=0+{_END})|(?=\.0+{_END}))|.*[^\s\0]|)"
 )
@@ -123,7 +122,8 @@ def _build_vocabulary(term: CategoryTerm) -> tuple[str, dict[str, float]]:
     for text in "", *(term.column.categories or ()), *term.column.aliases:
         for cell in text.encode(), _ESCAPED_BYTE.sub(lambda match: bytes([int(match[1], 16)]), text.encode()):
             table.setdefault(str(cell), term.find_coefficient(cell))
-    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [_TEXT_TOKEN] * ignores_padding(term):
+    text_token = _BINARY_TOKEN if term.column.category_type is CategoryType.BINARY else _TEXT_TOKEN
+    for pattern in [_NUMBER_TOKEN] * matches_numbers(term) + [text_token] * term.encoder.matches_values:
         tokens = {text: re.findall(pattern, text)[0] for text in table}
         merged = {tokens[text]: coefficient for text, coefficient in table.items()}
         if np.array_equal([merged[tokens[text]] for text in table], list(table.values()), equal_nan=True):
@@ -145,7 +145,8 @@ def _build_category_pipeline(term: CategoryTerm, token_pattern: str, table: dict
     """
     import pandas as pd
 
-    unlisted_pattern = rf"{_START}(?:{build_unlisted_pattern(term)}){_END}()" if ignores_padding(term) else "(?!)"
+    unlisted_pattern = rf"{_START}(?:{build_unlisted_pattern(term)}){_END}()"
+    unlisted_pattern = unlisted_pattern if term.encoder.matches_values else "(?!)"
     vectorizers = {
         "lookup": CountVectorizer(lowercase=False, token_pattern=token_pattern, vocabulary=list(table)),
         "unlisted": CountVectorizer(lowercase=False, token_pattern=unlisted_pattern, vocabulary=[""]),

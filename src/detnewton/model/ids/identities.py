@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable
 from typing import NamedTuple
 
-from detnewton.model.categories import InexactCategoryError, canonicalize_category
+from detnewton.model.categories import TEXT_CELL, InexactCategoryError, canonicalize_category
 from detnewton.model.encoding import CategoryType
 from detnewton.model.id_types import IdType
 
@@ -67,6 +67,11 @@ def _identify_binary(content: bytes) -> str:
     return content.decode() if is_text else _format_binary(content)
 
 
+def _identify_text_or_binary(content: bytes) -> str:
+    is_text = TEXT_CELL.fullmatch(content.decode(errors="replace"))
+    return _identify_text(content) if is_text else _identify_binary(content)
+
+
 def _identify_uuid(content: bytes) -> str:
     if len(content) == UUID_BYTE_COUNT:
         return _format_uuid(content)
@@ -81,6 +86,7 @@ IDENTITY_RULES: dict[IdType | None, IdentityRule] = {
     IdType.NUMBER: IdentityRule(_identify_number, False),
     IdType.BINARY: IdentityRule(_identify_binary, True),
     IdType.UUID: IdentityRule(_identify_uuid, False),
+    IdType.TEXT_OR_BINARY: IdentityRule(_identify_text_or_binary, True),
 }
 TEXT_OR_UUID_RULE = IdentityRule(_identify_text_or_uuid, False)
 """For a fixed-size array of 16 bytes in a `TEXT` column. Arrow reads Parquet's UUID type as such an array."""
