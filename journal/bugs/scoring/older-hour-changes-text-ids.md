@@ -6,8 +6,10 @@ Found by a model that wrote none of the code, testing the fix that takes an id's
 
 **Cause.** Binary and boolean types took precedence over text, although their rules make other texts equal.
 
-**Fix.** If the newest snapshot has only text, an older one can make the column a UUID, and nothing else.
+**Fix.** Such a window has [a mixed type](unsampled-file-has-other-ids.md), which keeps the equalities of text.
 
 **Test.** `tests/ids/test_known_types.py`.
 
-**Cost.** An older hour of booleans beside a newest CSV file of 0 and 1 has two ids for each value again, and older binary ids that differ only in padding are one.
+**Cost.** That of the mixed types.
+
+**Failed attempt.** Ignoring older binary and boolean types gave booleans beside a CSV file of 0 and 1 two ids for each value, and merged binary ids that differ only in padding.

@@ -114,5 +114,6 @@ class SegmentIndex:
 
 
 def _identify_bytes(id_type: IdType | None, cell: Any) -> Any:
+    cell = format_cell(cell) if isinstance(cell, bool) else cell
     content = cell.encode() if isinstance(cell, str) else cell
     return IDENTITY_RULES[id_type].identify_cell(content) if isinstance(content, bytes) else cell

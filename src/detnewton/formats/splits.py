@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from detnewton.formats.conventions import Convention
+from detnewton.model.id_types import StoredIdColumn
 
 MAX_ERROR_LENGTH = 2000
 """Of the cause that a worker reports for a file."""
@@ -117,6 +118,8 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """Of the rows that `where` selects, held-out ones included. None if that is every row."""
     has_impression_counts: bool = False
     """`RowBlock.has_impression_counts` of any block. It applies to the whole snapshot, since a split may lack rates."""
+    uncovered_id_columns: tuple[StoredIdColumn, ...] = ()
+    """The declarations that would change an `id_type` of the encoding, of the files that have an id in that column."""
 
     @property
     def selected_row_count(self) -> int:

@@ -17,6 +17,8 @@ import xxhash
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.model.encoding import IdColumn
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
@@ -81,6 +83,8 @@ class ColumnPlan:
     """The stored name of each that holds lists or vectors, once for each of its fields."""
     flat_id_names: dict[str, str] = field(default_factory=dict)
     """The stored name of each that the page decoder may read, because it holds texts or signed integers."""
+    uncovered_id_columns: dict[IdColumn, StoredIdColumn] = field(default_factory=dict)
+    """See `find_uncovered_id_columns`."""
 
 
 @dataclass(frozen=True)
@@ -206,6 +210,7 @@ class ChunkSummary:
     unselected_weight_sum: float = 0.0
     gate_hash: int = 0
     """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
+    uncovered_id_columns: frozenset[StoredIdColumn] = frozenset()
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -224,6 +229,7 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
         has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
+        uncovered_id_columns=tuple(sorted(frozenset().union(*(chunk.uncovered_id_columns for chunk in chunks)))),
     )
 
 
@@ -242,6 +248,7 @@ class ChunkRoles:
         self._segment_columns = chunk.read_segment_columns()
         self.id_blocks: Sequence[IdBlock] = ()
         self.id_hashes = b""
+        self.uncovered_id_columns = frozenset[StoredIdColumn]()
 
     def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray, corrections: np.ndarray | None) -> ChunkSummary:
         """Add to `rows`, which have the features and `arrays`, and return their summary."""
@@ -272,6 +279,7 @@ class ChunkRoles:
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],
             gate_hash=digest.intdigest(),
+            uncovered_id_columns=self.uncovered_id_columns,
         )
 
 

@@ -6,8 +6,6 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, format_names
 from detnewton.formats.settings import DataSettings
@@ -17,7 +15,6 @@ from detnewton.model.cell_text import fold_name
 from detnewton.model.id_types import IdType, StoredIdColumn
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.objective.column_patterns import merge_columns
-from detnewton.objective.id_fields import TYPE_PRECEDENCE
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.repeated_reads import MAX_READ_COUNT
@@ -111,18 +108,11 @@ def merge_id_columns(
     such a column does not override the type of the others.
     """
     declarations = _find_id_declarations(older_files, settings) if id_columns else {}
-    # The rules of binary and boolean ids would change which of the newest snapshot's texts are equal.
-    typed_names = {fold_name(item.name) for item in id_columns if item.id_type is not IdType.TEXT}
-    older = (
-        replace(item, id_type=IdType.TEXT)
-        if item.id_type in (IdType.BINARY, IdType.NUMBER) and fold_name(item.name) not in typed_names
-        else item
-        for item in declarations
-    )
-    columns = list(dict.fromkeys([*id_columns, *older]))
-    types = {(fold_name(column.name), column.id_type) for column in columns}
-    type_counts = Counter(name for name, _ in types)
-    overriding = [item for item in columns if item.id_type in TYPE_PRECEDENCE and type_counts[fold_name(item.name)] > 1]
+    columns = list(dict.fromkeys([*id_columns, *declarations]))
+    type_counts = Counter(name for name, _ in {(fold_name(column.name), column.id_type) for column in columns})
+    typed_names = {fold_name(item.name) for item in columns if item.id_type not in (IdType.TEXT, IdType.INTEGER)}
+    mixed_names = {name for name in typed_names if type_counts[name] > 1}
+    overriding = [item for item in columns if fold_name(item.name) in mixed_names]
     newest = _find_id_declarations(files[:_MERGED_SCHEMA_COUNT], settings) if overriding else {}
     for column in overriding:
         declaring_files = [*newest.get(column, ()), *declarations.get(column, ())]

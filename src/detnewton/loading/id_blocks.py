@@ -7,9 +7,10 @@ from itertools import pairwise
 
 import numpy as np
 
-from detnewton.loading.chunks import Chunk
+from detnewton.loading.chunks import Chunk, Segment
 from detnewton.loading.id_pages import DecodedIds, decode_id_columns
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.model.ids.cells import IdCells, compute_item_keys
 from detnewton.model.ids.fields import FieldEntries, cross_entries, expand_items, join_entries
 from detnewton.model.ids.keys import mix_bits
@@ -65,8 +66,12 @@ def load_id_blocks(
     registry: SnapshotDictionaries,
     thread_count: int,
     report_progress: Callable[[float], None],
-) -> tuple[list[IdBlock], bytes]:
-    """Return a block and a uint64 hash for each field. The hashes of a split's chunks add up to that of the split."""
+) -> tuple[list[IdBlock], bytes, frozenset[StoredIdColumn]]:
+    """Return a block and a uint64 hash for each field, and `SplitSummary.uncovered_id_columns`.
+
+    The hashes of a split's chunks add up to that of the split.
+    """
+    uncovered_columns = set[StoredIdColumn]()
     dictionaries = {field.columns: registry.get_dictionary(snapshot, field) for field in fields}
     columns, crosses = list_id_columns(fields), [field for field in fields if len(field.columns) > 1]
     crossed_columns, crossed_entries = list_id_columns(crosses), dict[IdColumn, FieldEntries]()
@@ -82,7 +87,7 @@ def load_id_blocks(
 
     def store_from_arrow(column: IdColumn) -> None:
         dictionary, parts, slots = dictionaries.get((column,)), [], []
-        for part in _read_parts(chunk, column):
+        for segment, part in _read_parts(chunk, column):
             if isinstance(part, IdCells):
                 (keys,) = compute_item_keys([part], COMPILED_HASHER)
                 parts.append(FieldEntries(expand_items(part, keys), part.offsets))
@@ -90,6 +95,8 @@ def load_id_blocks(
             else:
                 parts.append(part)
                 slots += [dictionary.assign_slots(part.keys)] if dictionary else []
+            if (stored := segment.plan.uncovered_id_columns.get(column)) and parts[-1].keys.any():
+                uncovered_columns.add(stored)
         entries = join_entries(parts)
         if dictionary:
             store_field((column,), entries, slots[0] if len(slots) == 1 else np.concatenate(slots))
@@ -124,14 +131,14 @@ def load_id_blocks(
     list(map_in_threads(load_columns, (columns[start:stop] for start, stop in bounds), task_count))
     list(map_in_threads(load_cross, crosses, min(thread_count, len(crosses) or 1)))
     field_hashes = np.array([hashes[field.columns] for field in fields], np.uint64)
-    return [blocks[field.columns] for field in fields], field_hashes.tobytes()
+    return [blocks[field.columns] for field in fields], field_hashes.tobytes(), frozenset(uncovered_columns)
 
 
-def _read_parts(chunk: Chunk, column: IdColumn) -> Iterator[IdCells | FieldEntries]:
+def _read_parts(chunk: Chunk, column: IdColumn) -> Iterator[tuple[Segment, IdCells | FieldEntries]]:
     """A column that a file of an older snapshot lacks is null."""
     for segment in chunk.segments:
         if column.name in segment.plan.id_names:
             with translate_read_errors(segment.context):
-                yield from read_id_parts(segment.span, column)
+                yield from ((segment, part) for part in read_id_parts(segment.span, column))
         else:
-            yield FieldEntries(np.zeros(segment.span.row_count, np.uint64))
+            yield segment, FieldEntries(np.zeros(segment.span.row_count, np.uint64))

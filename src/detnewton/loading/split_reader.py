@@ -49,7 +49,7 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
+from detnewton.readers.id_columns import count_list_entries, find_uncovered_id_columns, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import measure_chunks
@@ -549,7 +549,7 @@ class SplitReader:
         roles = ChunkRoles(chunk)
         if id_fields := self.encoding and self.encoding.id_fields:
             thread_count = 1 if self.has_large_pages else thread_count
-            roles.id_blocks, roles.id_hashes = load_id_blocks(
+            roles.id_blocks, roles.id_hashes, roles.uncovered_id_columns = load_id_blocks(
                 chunk, id_fields, self.source.snapshot, self._dictionaries, thread_count, report_progress
             )
         return roles
@@ -677,6 +677,8 @@ def _plan_columns(
         table.resolve_name(item.name) for field in id_fields for item in field.columns if item.name in id_names
     ]
     encoded_features = encoding.list_features() if encoding else []
+    own_id_columns = (column for column in id_columns if column.name in id_names and column.name not in features)
+    uncovered_id_columns = find_uncovered_id_columns(table, own_id_columns)
     return ColumnPlan(
         feature_names=feature_names,
         input_names=[*inputs | match_columns(table, list(filter(segment_names.get, segment_names))), *field_names],
@@ -694,9 +696,10 @@ def _plan_columns(
         },
         allows_missing=settings.missing is not None,
         id_names=id_names,
+        uncovered_id_columns=uncovered_id_columns,
         flat_id_names={
             name: stored_name
-            for name in id_names
+            for name in id_names - {column.name for column in uncovered_id_columns}
             if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
         },
         list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),

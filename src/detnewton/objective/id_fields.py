@@ -11,13 +11,11 @@ from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import DataSettings
 from detnewton.model.cell_text import fold_name
 from detnewton.model.encoding import CategoryType, Encoding, IdColumn, IdField, InputColumn
-from detnewton.model.id_types import IdType, StoredIdColumn
+from detnewton.model.id_types import IdType, StoredIdColumn, merge_id_types
 from detnewton.objective.column_patterns import match_patterns
 
 _NESTED_NAME = re.compile(r"(.+)\[:(?:([1-9][0-9]{3,})|\*)\]", re.DOTALL)
 """See `IdColumn.selected_name`."""
-TYPE_PRECEDENCE = IdType.UUID, IdType.BINARY, IdType.NUMBER
-"""If files differ. Each of these types also reads the text that another file has for the same id."""
 _ID_TYPES = {CategoryType.TEXT: IdType.TEXT, CategoryType.BINARY: IdType.TEXT_OR_BINARY}
 
 
@@ -72,7 +70,7 @@ def assign_id_types(encoding: Encoding, stored_columns: Collection[StoredIdColum
         stored = [item for item in stored if item.name == column.name] or stored
         types = {item.id_type for item in stored}
         if (feature := features.get(column.name)) is None:
-            id_type = next((item for item in TYPE_PRECEDENCE if item in types), IdType.TEXT)
+            id_type = merge_id_types(types)
         elif feature.category_type is CategoryType.TEXT and IdType.BINARY in types:
             return column  # A category's bytes are text, and never a UUID.
         elif feature.category_type in _ID_TYPES:

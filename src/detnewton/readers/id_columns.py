@@ -7,7 +7,7 @@ import pyarrow as pa
 from detnewton.errors import CellError
 from detnewton.model.arrow_arrays import mask_column
 from detnewton.model.encoding import IdColumn, IdField, list_id_columns
-from detnewton.model.id_types import IdType, StoredIdColumn
+from detnewton.model.id_types import IdType, StoredIdColumn, merge_id_types
 from detnewton.model.ids.arrow_cells import choose_id_type
 from detnewton.model.ids.cells import IdCells
 from detnewton.model.ids.fields import FieldEntries, convert_id_column
@@ -35,13 +35,20 @@ def read_id_parts(span: RowSpan, column: IdColumn) -> Iterator[IdCells | FieldEn
 
 def list_stored_id_columns(table: TableFile, fields: Sequence[IdField]) -> list[StoredIdColumn]:
     """Return the columns of `fields` with the `id_type` and the `is_list` that the file's schema declares."""
-    columns = []
-    for column in list_id_columns(fields):
-        name = table.resolve_name(column.name)
-        data_type = table.vector_types.get(name) or table.schema.field(name).type
-        id_type = IdType.TEXT if table.is_text else choose_id_type(data_type)
-        columns.append(StoredIdColumn(column.name, id_type, pa.types.is_nested(data_type)))
-    return columns
+    return [_describe_id_column(table, column) for column in list_id_columns(fields)]
+
+
+def find_uncovered_id_columns(table: TableFile, columns: Iterable[IdColumn]) -> dict[IdColumn, StoredIdColumn]:
+    """Return the declaration of each of `columns`, which are no features, whose `id_type` the file would change."""
+    typed = ((column, column.id_type, _describe_id_column(table, column)) for column in columns if column.id_type)
+    return {column: stored for column, id_type, stored in typed if merge_id_types([id_type, stored.id_type]) != id_type}
+
+
+def _describe_id_column(table: TableFile, column: IdColumn) -> StoredIdColumn:
+    name = table.resolve_name(column.name)
+    data_type = table.vector_types.get(name) or table.schema.field(name).type
+    id_type = IdType.TEXT if table.is_text else choose_id_type(data_type)
+    return StoredIdColumn(column.name, id_type, pa.types.is_nested(data_type))
 
 
 def _check_no_written_list(column: pa.ChunkedArray) -> None:

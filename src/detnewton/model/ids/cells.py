@@ -109,7 +109,7 @@ def _convert_array(id_type: IdType | None, values: np.ndarray) -> IdCells:
         )
     if values.ndim != 1 or values.dtype.kind in "mMV":
         raise TypeError(f"got an array of type {values.dtype} and shape {values.shape}")
-    if id_type in (IdType.BINARY, IdType.UUID, IdType.TEXT_OR_BINARY):
+    if id_type in (IdType.BINARY, IdType.UUID, IdType.TEXT_OR_BINARY, IdType.TEXT_OR_UUID):
         check_trailing_bytes(values)
     if values.dtype.kind not in "iuf":
         return _convert_objects(id_type, values.tolist())

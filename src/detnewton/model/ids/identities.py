@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from detnewton.model.categories import TEXT_CELL, InexactCategoryError, canonicalize_category
+from detnewton.model.cell_text import BOOLEAN_WORDS
 from detnewton.model.encoding import CategoryType
 from detnewton.model.id_types import IdType
 
@@ -72,11 +73,26 @@ def _identify_text_or_binary(content: bytes) -> str:
     return _identify_text(content) if is_text else _identify_binary(content)
 
 
+def _identify_text_or_boolean(content: bytes) -> str:
+    text = _identify_text_or_binary(content)
+    return str(BOOLEAN_WORDS.get(text.lower(), text))
+
+
+def _parse_uuid_text(content: bytes) -> str | None:
+    match = _UUID_TEXT.fullmatch(content.strip().lower())
+    return b"-".join(match.groups()).decode() if match else None
+
+
 def _identify_uuid(content: bytes) -> str:
     if len(content) == UUID_BYTE_COUNT:
         return _format_uuid(content)
-    match = _UUID_TEXT.fullmatch(content.strip().lower())
-    return b"-".join(match.groups()).decode() if match else _identify_text(content)
+    return _parse_uuid_text(content) or _identify_text(content)
+
+
+def _identify_text_or_spelled_uuid(content: bytes) -> str:
+    if len(content) == UUID_BYTE_COUNT:
+        return _identify_text_or_uuid(content)
+    return _parse_uuid_text(content) or _identify_text_or_binary(content)
 
 
 IDENTITY_RULES: dict[IdType | None, IdentityRule] = {
@@ -87,6 +103,8 @@ IDENTITY_RULES: dict[IdType | None, IdentityRule] = {
     IdType.BINARY: IdentityRule(_identify_binary, True),
     IdType.UUID: IdentityRule(_identify_uuid, False),
     IdType.TEXT_OR_BINARY: IdentityRule(_identify_text_or_binary, True),
+    IdType.TEXT_OR_BOOLEAN: IdentityRule(_identify_text_or_boolean, False),
+    IdType.TEXT_OR_UUID: IdentityRule(_identify_text_or_spelled_uuid, False),
 }
 TEXT_OR_UUID_RULE = IdentityRule(_identify_text_or_uuid, False)
 """For a fixed-size array of 16 bytes in a `TEXT` column. Arrow reads Parquet's UUID type as such an array."""

@@ -170,6 +170,8 @@ class RetrainMachine:
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
         self._late_files = LateFiles()
+        self._loaded_id_columns: set[StoredIdColumn] = set()
+        """Declarations that the sampled schemas lacked."""
         self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
@@ -457,7 +459,21 @@ class RetrainMachine:
         has_old_worker = any(worker.is_connected and ignores_id_types(worker) for worker in workers)
         if (has_old_worker or not window.supports_id_types) and not self.members.has_typed_keys:
             return None
-        return find_stored_id_columns(window, workers)
+        return [*find_stored_id_columns(window, workers), *self._loaded_id_columns]
+
+    def _update_id_types(self, supervisor: Supervisor, current: Round) -> bool:
+        """Return whether the round has counted a file that changes an `id_type`, so that the retrain starts again."""
+        checkpoint, records = current.parent.checkpoint, supervisor.table.records
+        if not (checkpoint.encoding and checkpoint.encoding.id_fields):
+            return False
+        summaries = (records[index].summary for index in np.flatnonzero(current.collector.is_covered).tolist())
+        if not (columns := {column for item in summaries if item for column in item.uncovered_id_columns}):
+            return False
+        self._loaded_id_columns |= columns
+        if (encoding := assign_id_types(checkpoint.encoding, self._find_stored_id_columns())) == checkpoint.encoding:
+            return False
+        self._parent, self._round = self._create_parent(checkpoint.feature_names, encoding), None
+        return True
 
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
@@ -532,7 +548,10 @@ class RetrainMachine:
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
             if may_close and not self._copies.list_awaited_names(now):
-                self._close_round(supervisor, current, now)
+                if self._update_id_types(supervisor, current):
+                    self._plan_splits(now)
+                else:
+                    self._close_round(supervisor, current, now)
         elif current.change_splits(is_included):
             supervisor.set_included(is_included, now)
             self.members.is_urgent = True
