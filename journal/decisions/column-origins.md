@@ -45,4 +45,4 @@ The first version missed that the loader fills a column that a file lacks on a p
 - A column that drifts leaves its origin behind. By calculation, the event time in a window of W hours causes one reload every 1.7 W hours.
   Replacing the fill values in cached tiles would avoid that, but also needs new moments, hashes and rounding errors for each chunk.
 - The origin depends on the previous model, so two retrains of the same files can have different objectives. Each model states its own.
-- More than four distinct extreme values on one side move this estimate as they move a mean, so [a histogram checks it](../bugs/optimizer/distinct-outliers-move-the-origin.md).
+- More than four distinct extreme values on one side move this estimate as they move a mean, so [order statistics check it](../bugs/optimizer/distinct-outliers-move-the-origin.md).

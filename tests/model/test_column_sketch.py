@@ -3,6 +3,7 @@ import pytest
 
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.objective.column_sketch import SketchSum
+from detnewton.objective.order_statistics import decode_order_statistics
 
 GENERATOR = np.random.default_rng(0)
 NORMAL = GENERATOR.normal(size=3001)
@@ -33,12 +34,15 @@ def test_sketch_matches_the_sorted_column(name, dtype):
 
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
 @pytest.mark.parametrize("name", COLUMNS)
-def test_histogram_of_a_column_equals_the_merged_histograms_of_its_cells(name, dtype):
-    column, whole, parts = np.array(COLUMNS[name], dtype), SketchSum(), SketchSum()
-    whole.add_values("x", column)
-    for part in np.array_split(column[::-1].astype(float), 300):
-        parts.add_values("x", part)
-    assert parts.histograms.merge_columns() == whole.histograms.merge_columns()
-    bins = np.frombuffer(whole.histograms.merge_columns()["x"][257:], np.uint64).reshape(-1, 4)
-    assert len(bins) <= 32
-    assert bins[:, 0].sum() == (np.abs(column.astype(float)) <= MAX_MAGNITUDE).sum()
+@pytest.mark.parametrize(("part_count", "level_count"), [(1, 1), (7, 2), (3000, 3)])
+def test_order_statistics_are_cells_near_their_ranks(name, dtype, part_count, level_count):
+    column, total = np.tile(np.array(COLUMNS[name], dtype), 3), SketchSum()
+    for part in np.array_split(column, part_count):
+        total.add_values("x", part)
+    cells = np.sort(column.astype(float)[np.abs(column.astype(float)) <= MAX_MAGNITUDE])
+    count, values = decode_order_statistics(total.order_statistics.merge_columns()["x"])
+    assert (count, len(values)) == (len(cells), min(len(cells), 129))
+    assert np.isin(values, cells).all()
+    ranks, tolerance = (np.arange(len(values)) + 0.5) * count / 129, 1 + (level_count - 1) * count / 258
+    assert (cells.searchsorted(values, "left") <= ranks + tolerance).all()
+    assert (cells.searchsorted(values, "right") >= ranks - tolerance).all()

@@ -146,14 +146,14 @@ def test_origin_ignores_distinct_outliers_in_any_division_and_order(name, outlie
 
 
 @pytest.mark.parametrize(("old_part_count", "max_origin"), [(3, 3), (4, np.inf)])
-def test_origin_is_chosen_from_profiles_of_which_some_lack_a_histogram(old_part_count, max_origin):
+def test_origin_is_chosen_from_profiles_of_which_some_lack_order_statistics(old_part_count, max_origin):
     generator, total = np.random.default_rng(0), ProfileSum()
     for index in range(4):
         (part := SketchSum()).add_values("x", np.append(generator.normal(size=1000), 1e9 * generator.random(10)))
         fields = {"size": SplitSize(1010, 1010.0), "category_counts": {}, "missing_columns": ["x"]}
         fields["sketches"] = part.merge_columns()
         if index >= old_part_count:
-            fields["histograms"] = part.histograms.merge_columns()
+            fields["order_statistics"] = part.order_statistics.merge_columns()
         total.add_profile(decode_value(encode_value(fields), SplitProfile))
     encoding = assign_origins(total.build_encoding(["x"], allows_missing=True), total.sketches, None)
     assert abs(encoding.columns[0].origin) < max_origin
@@ -172,16 +172,39 @@ def test_distinct_outliers_do_not_change_the_slope_of_a_column_with_nulls(tmp_pa
     assert model.coefficients[model.feature_names.index("x")] == pytest.approx(1, rel=0.1)
 
 
-@expect_known_issue("a bin's sample is of distinct values, whatever their counts")
-def test_origin_ignores_outliers_that_share_the_bin_of_the_median():
+def test_origin_ignores_many_distinct_outliers_beside_few_values():
     values = np.concatenate([np.arange(2015, 2027).repeat(2000), 3000 + np.arange(1000), 2.0 ** np.arange(12, 120)])
-    origin = choose_origin([values])
-    check_expectation(2000 < origin < 2040, origin)
+    assert 2000 < choose_origin([values]) < 2040
 
 
-@expect_known_issue("the histogram that replaces a distant mean has bins that depend on the constant")
 def test_origin_of_a_heavy_tailed_column_moves_with_a_constant():
     generator = np.random.default_rng(1)
     values = generator.normal(size=20_000) + (generator.random(20_000) < 0.02) * generator.normal(500, 20, 20_000)
-    origins = [choose_origin([np.round(64 * values) / 64 + constant]) - constant for constant in (0, 1000, 10**6)]
-    check_expectation(np.ptp(origins) < 1e-6, origins)
+    origins = [(choose_origin([np.round(64 * values) / 64 + shift]) or 0) - shift for shift in (0, 1000, 10**6)]
+    assert np.ptp(origins) < 1e-6
+
+
+HEAVY_TAILED_COLUMNS = {
+    "log-normal": lambda generator: generator.lognormal(0, generator.uniform(1, 4), 5000),
+    "Cauchy": lambda generator: generator.standard_cauchy(5000) ** 3,
+    "two modes": lambda generator: generator.normal(5000 * (generator.random(5000) < generator.uniform(0, 0.4))),
+    "counts": lambda generator: np.floor(generator.pareto(0.4, 5000)),
+}
+
+
+@pytest.mark.parametrize("name", HEAVY_TAILED_COLUMNS)
+def test_origin_of_a_divided_heavy_tailed_column_is_central_and_moves_with_a_constant(name):
+    for generator in map(np.random.default_rng, range(30)):
+        values, shift = np.round(64 * HEAVY_TAILED_COLUMNS[name](generator)) / 64, generator.integers(-(10**5), 10**5)
+        parts = np.split(values, np.sort(generator.integers(0, len(values), 7)))
+        origin, (low, high) = choose_origin(parts) or 0, np.quantile(values, [0.15, 0.85])
+        assert low - 2 * (high - low) <= origin <= high + 2 * (high - low)
+        assert (choose_origin([part + shift for part in parts]) or 0) - shift == pytest.approx(origin, abs=0.01)
+
+
+@expect_known_issue("the quantiles of this column are within the error of the ranks from a boundary of the grid")
+def test_origin_of_a_heavy_tailed_column_does_not_depend_on_its_division():
+    generator = np.random.default_rng(34)
+    values = (generator.normal(size=20_000) + 500 * (generator.random(20_000) < 0.02)) * generator.uniform(1, 4)
+    origins = choose_origin([values]), choose_origin(np.split(values, 4))
+    check_expectation(origins[0] == pytest.approx(origins[1]), origins)

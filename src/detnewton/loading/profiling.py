@@ -135,7 +135,7 @@ def profile_split(
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
         sketches=sketches.merge_columns(),
-        histograms=sketches.histograms.merge_columns(),
+        order_statistics=sketches.order_statistics.merge_columns(),
         samples=sample_sum.samples,
         binary_columns=sorted(binary_columns),
         extra_columns=sorted(extra_columns),

@@ -17,11 +17,6 @@ MAX_MARGIN = 600.0
 
 SKETCH_TAIL_SIZE = 4
 """The distinct values that a column sketch keeps at each end."""
-HISTOGRAM_BIN_COUNT = 32
-HISTOGRAM_SLOT_BITS = 5
-HISTOGRAM_SLOT_MULTIPLIER = 0xFF51AFD7ED558CCD
-HISTOGRAM_BIN_MULTIPLIERS = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
-"""All multipliers are odd, so that a product modulo 2**64 is invertible. See `objective/column_histogram.py`."""
 KERNEL_SIGNATURES = (
     ("store_columns", "lllldddffdd"),
     ("store_columns", "lllldddffdf"),
@@ -33,8 +28,6 @@ KERNEL_SIGNATURES = (
     ("summarize_columns", "flflfddd"),
     ("sketch_column", "ffdd"),
     ("sketch_column", "dddd"),
-    ("count_column_bins", "fLLLL"),
-    ("count_column_bins", "dLLLL"),
     ("read_footer", "Blllll"),
     ("summarize_values", "dld"),
     ("compute_curvatures", "fdd"),

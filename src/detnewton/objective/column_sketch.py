@@ -10,50 +10,51 @@ import numpy as np
 
 from detnewton.numerics.layout import SKETCH_TAIL_SIZE
 from detnewton.numerics.native import call_kernel
-from detnewton.objective.column_histogram import (
-    build_histogram,
-    count_histogram_cells,
-    merge_histograms,
-    sample_quantiles,
-)
+from detnewton.objective.order_statistics import build_order_statistics, decode_order_statistics, merge_order_statistics
 
 _VALUE_COUNT = 2 * SKETCH_TAIL_SIZE
 _SKETCH_FORMAT = struct.Struct(f"<{2 * _VALUE_COUNT + 3}d")
 """The lowest and the highest distinct values, then their counts, then the other cells' count, mean and variance."""
 _MAX_PENDING_COUNT = 256
 _PROBABILITIES = np.array([1, 3, 5]) / 6
+_RANK_SHARES = np.array([1 / 6, 0.47, 5 / 6])
+"""For inexact ranks. At exactly 1/2, their error would decide between the two values of a balanced flag."""
 _MAX_NEAR_DISTANCE = 2
 """From the interval between the outer quantiles, in multiples of its width."""
 _MAX_DISTANCE_RATIO = 16
 """Of the outer quantiles' distances from the median. It applies if outliers are over a sixth of the cells."""
+_MIN_STEP_SHARE, _ROUNDING_OFFSET = 3**-0.5, 5**-0.5
+"""See `_round_to_grid`. Both are irrational, so that no column of round numbers is on a boundary."""
 
 
 class _ColumnSum:
-    """Merges the summaries of each column in batches."""
+    """Merges the summaries of each column in batches, and then the batches, so that errors do not accumulate."""
 
     def __init__(self, merge_summaries: Callable[[Sequence[bytes]], bytes]) -> None:
         self._merge_summaries = merge_summaries
-        self._summaries: dict[str, list[bytes]] = defaultdict(list)
+        self._pending: dict[str, list[bytes]] = defaultdict(list)
+        self._batches: dict[str, list[bytes]] = defaultdict(list)
 
     def add_columns(self, summaries: Mapping[str, bytes]) -> None:
         for name, summary in summaries.items():
-            self._summaries[name].append(summary)
-            if len(self._summaries[name]) > _MAX_PENDING_COUNT:
-                self._merge_column(name)
+            self._pending[name].append(summary)
+            if len(self._pending[name]) > _MAX_PENDING_COUNT:
+                self._batches[name].append(self._merge_summaries(self._pending[name]))
+                self._pending[name] = []
 
     def merge_columns(self) -> dict[str, bytes]:
-        return {name: self._merge_column(name) for name in sorted(self._summaries)}
+        return {name: self._merge_column(name) for name in sorted(self._pending)}
 
     def _merge_column(self, name: str) -> bytes:
-        if len(self._summaries[name]) > 1:
-            self._summaries[name] = [self._merge_summaries(self._summaries[name])]
-        return self._summaries[name][0]
+        summaries = self._batches.pop(name, []) + self._pending[name]
+        self._pending[name] = [self._merge_summaries(summaries)] if len(summaries) > 1 else summaries
+        return self._pending[name][0]
 
 
 class SketchSum(_ColumnSum):
     def __init__(self) -> None:
         super().__init__(_merge_sketches)
-        self.histograms = _ColumnSum(merge_histograms)
+        self.order_statistics = _ColumnSum(merge_order_statistics)
 
     def add_values(self, name: str, values: np.ndarray) -> None:
         """Cells that are missing or out of range do not count."""
@@ -68,7 +69,7 @@ class SketchSum(_ColumnSum):
         pairs = zip(extremes.tolist(), counts.tolist(), strict=True)
         tail_items = sorted({(value + 0.0, count) for value, count in pairs if math.isfinite(value)})
         self.add_columns({name: _pack_sketch(tail_items, interior.tolist())})
-        self.histograms.add_columns({name: build_histogram(cells)})
+        self.order_statistics.add_columns({name: build_order_statistics(cells)})
 
 
 class Quantiles(NamedTuple):
@@ -83,11 +84,11 @@ class Quantiles(NamedTuple):
         return self.low - distance <= value <= self.high + distance
 
 
-def estimate_quantiles(sketch: bytes, histogram: bytes | None) -> Quantiles | None:
+def estimate_quantiles(sketch: bytes, order_statistics: bytes | None) -> Quantiles | None:
     """Return None if the column has no cell.
 
-    The median of `sketch` moves exactly with a constant that is added to the column, so it is preferred. Unless it is
-    exact, it is a mean, and `histogram` must confirm it. That lacks the splits of workers of release 0.5.0.
+    The median of `sketch` does not depend on the cells' division, so it is preferred. Unless it is exact, it is a mean,
+    and `order_statistics` must confirm it. Those lack the splits of workers of release 0.5.0.
     """
     *_, count, mean, variance = fields = _SKETCH_FORMAT.unpack(sketch)
     if not (tail_items := _sum_counts([fields])):
@@ -102,20 +103,32 @@ def estimate_quantiles(sketch: bytes, histogram: bytes | None) -> Quantiles | No
     indices = counts.cumsum().searchsorted(_PROBABILITIES * counts.sum())
     estimate = Quantiles(*values[indices].tolist())
     cell_count = count + sum(tail_count for _, tail_count in tail_items)
-    if not count or histogram is None or count_histogram_cells(histogram) < _PROBABILITIES[0] * cell_count:
+    ranked_count, ranked = decode_order_statistics(order_statistics) if order_statistics else (0, values)
+    if not count or ranked_count < _PROBABILITIES[0] * cell_count:
         return estimate
-    sampled = _estimate_histogram_quantiles(histogram)
+    low, median, high = ranked[(_RANK_SHARES * len(ranked)).astype(np.intp)].tolist()
+    max_distance = _MAX_DISTANCE_RATIO * min(median - low, high - median)
+    quantiles = Quantiles(max(low, median - max_distance), median, min(high, median + max_distance))
     is_exact = not SKETCH_TAIL_SIZE <= indices[1] < SKETCH_TAIL_SIZE + len(_PROBABILITIES)
-    return sampled._replace(median=estimate.median) if is_exact or sampled.is_near(estimate.median) else sampled
+    if is_exact or quantiles.is_near(estimate.median):
+        return quantiles._replace(median=estimate.median)
+    median = _round_to_grid(quantiles, [value for value, _ in tail_items])
+    with np.errstate(over="ignore"):
+        is_single = (ranked.astype(np.float32) == ranked).all()
+    return quantiles._replace(median=float(np.float32(median)) if is_single else median)
 
 
-def _estimate_histogram_quantiles(histogram: bytes) -> Quantiles:
-    samples = sample_quantiles(histogram, _PROBABILITIES)
-    low, median, high = (float(np.quantile(values, 0.5, method="lower")) for values in samples)
-    deviation = np.quantile(np.abs(samples[1] - median), 0.5, method="lower")  # One bin may hold all three quantiles.
-    distances = np.maximum([median - low, high - median], deviation)
-    below, above = np.minimum(distances, _MAX_DISTANCE_RATIO * distances.min()).tolist()
-    return Quantiles(median - below, median, median + above)
+def _round_to_grid(quantiles: Quantiles, tail_values: list[float]) -> float:
+    """Return a value near the median that the error of the ranks, and thus the cells' division, rarely changes.
+
+    The grid passes through the nearest of `tail_values`. Its step is a power of 4 near the width of `quantiles`.
+    """
+    low, median, high = quantiles
+    if low == high:
+        return median
+    step = 4.0 ** math.ceil(math.log(_MIN_STEP_SHARE * (high - low), 4))
+    phase = math.fmod(min(tail_values, key=lambda value: abs(value - median)), step)
+    return phase + step * math.floor((median - phase) / step + _ROUNDING_OFFSET)
 
 
 def _round_like_cells(estimates: np.ndarray, cells: np.ndarray) -> np.ndarray:

@@ -36,7 +36,7 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
-    histograms: dict[str, bytes] = {}
+    order_statistics: dict[str, bytes] = {}
     """Of the columns of `sketches`. Workers of release 0.5.0 omit them."""
     samples: dict[str, bytes] = {}
     """By column of the setting `bucket`."""
@@ -93,7 +93,7 @@ class ProfileSum:
         self._binary_columns.update(profile.binary_columns)
         self.extra_columns.update(profile.extra_columns)
         self.sketches.add_columns(profile.sketches)
-        self.sketches.histograms.add_columns(profile.histograms)
+        self.sketches.order_statistics.add_columns(profile.order_statistics)
         self.sample_sum.add_samples(profile.samples)
 
     def add_sum(self, other: "ProfileSum") -> None:
@@ -102,7 +102,7 @@ class ProfileSum:
             self._counts[name].update(counts)
         self._binary_columns |= other._binary_columns
         self.sketches.add_columns(other.sketches.merge_columns())
-        self.sketches.histograms.add_columns(other.sketches.histograms.merge_columns())
+        self.sketches.order_statistics.add_columns(other.sketches.order_statistics.merge_columns())
         self.sample_sum.add_samples(other.sample_sum.samples)
 
     def _has_binary_categories(self, name: str) -> bool:
@@ -172,7 +172,7 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         sketches=total.sketches.merge_columns(),
-        histograms=total.sketches.histograms.merge_columns(),
+        order_statistics=total.sketches.order_statistics.merge_columns(),
         samples=total.sample_sum.samples,
         binary_columns=sorted(total._binary_columns),
         extra_columns=sorted(total.extra_columns),

@@ -32,7 +32,6 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "summarize_values": (store_kernel.summarize_values, (1, 0, 1)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "sketch_column": (sketch_kernel.sketch_column, (1, 1, 1, 1)),
-    "count_column_bins": (sketch_kernel.count_column_bins, (1, 1, 2, 1, 1)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
     "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
     "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),
