@@ -122,6 +122,33 @@ def test_flipped_bit_in_a_file_without_page_checksums_is_refused(tmp_path, name)
         train_model(tmp_path)
 
 
+@pytest.mark.parametrize("row_count", [100, 400_000], ids=["one_request", "beyond_the_buffered_ends"])
+@pytest.mark.parametrize("suffix", ["parquet", "arrow"])
+def test_flipped_bit_in_a_remote_part_is_refused(bucket, suffix, row_count):
+    generator, sink = np.random.default_rng(0), io.BytesIO()
+    rows = pa.table({"label": generator.random(row_count) < 0.5, "x": generator.normal(size=row_count)})
+    if suffix == "parquet":
+        pq.write_table(rows, sink, compression="none", use_dictionary=False)
+    else:
+        with pa.ipc.new_file(sink, rows.schema) as writer:
+            writer.write_table(rows)
+    content, name = sink.getvalue(), f"part-1.{suffix}"
+    bucket.put_objects({f"part-0.{suffix}": content, name: content, f".{name}.crc": encode_checksums(content)})
+    assert train_model(bucket.uri).row_count == 2 * row_count
+    offsets = [content.rindex(np.asarray(rows["x"][index : index + 2]).tobytes()) for index in (0, row_count - 2)]
+    for offset in *offsets, *[content.rfind(b"parquet-cpp")] * (suffix == "parquet"):
+        bucket.put_objects({name: content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]})
+        with pytest.raises(InputError, match="do not match Hadoop's checksums"):
+            train_model(bucket.uri)
+
+
+def test_denied_lookup_is_not_repeated_for_the_other_parts_of_a_directory():
+    store = Mock(**{"find_file.side_effect": PermissionError("status code: 403")})
+    for path in "bucket/a/part-0.parquet", "bucket/a/part-1.parquet", "bucket/b/part-0.parquet":
+        attach_checksums(Mock(path=path, is_local=False, store=store))
+    assert store.find_file.call_count == 2
+
+
 @pytest.mark.parametrize("seed", range(100))
 def test_any_range_in_any_blocks_is_returned_exactly_unless_it_is_corrupt(seed):
     generator = random.Random(seed)

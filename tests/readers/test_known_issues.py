@@ -1,9 +1,5 @@
 """Open bugs of the readers: damage that is not detected, and memory that is not reserved."""
 
-import io
-import zlib
-from contextlib import suppress
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -16,7 +12,6 @@ from detnewton.loading.split_reader import check_batch_bytes
 from detnewton.readers.tables import count_rows
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.split_sources import build_source
-from testing.tables import create_rows, train_model
 from tests.readers.buckets import upload_source
 from tests.readers.long_texts import MEMORY_LIMIT
 
@@ -54,19 +49,6 @@ def test_emptied_remote_part_is_refused(bucket, name):
     assert [count_rows(file, DETECTED_DIALECT) for file in find_files(bucket.uri)] == [40, 40]
     bucket.put_objects({name: b""})
     check_complete_or_refused(bucket.uri, 80)
-
-
-@expect_known_issue("the checksums of a remote Parquet file are not looked up")
-def test_flipped_bit_in_a_remote_parquet_file_with_hadoop_checksums_is_refused(bucket):
-    pq.write_table(rows := create_rows(0, 0), sink := io.BytesIO(), compression="none", use_dictionary=False)
-    content = bytearray(sink.getvalue())
-    checksums = b"".join(zlib.crc32(content[start : start + 512]).to_bytes(4) for start in range(0, len(content), 512))
-    bucket.put_objects({"part-0.parquet": bytes(content), ".part-0.parquet.crc": b"crc\0\0\0\2\0" + checksums})
-    assert train_model(bucket.uri).row_count == len(rows)
-    content[content.index(np.asarray(rows["x"][:2]).tobytes()) + 7] ^= 0x80
-    bucket.put_objects({"part-0.parquet": bytes(content)})
-    with suppress(InputError):
-        check_expectation(False, train_model(bucket.uri).coefficients)
 
 
 def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket, monkeypatch):

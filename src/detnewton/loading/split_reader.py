@@ -58,7 +58,7 @@ from detnewton.readers.row_ranges import read_split_spans, slice_span
 from detnewton.readers.stores.direct_io import bypass_page_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
 from detnewton.readers.table_file import MAX_SPAN_BYTES, SPAN_BYTES
-from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table
+from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table, prefetch_footer
 from detnewton.row_filter.tree import list_filter_columns
 
 PARSER_SHARE = 0.25
@@ -575,7 +575,7 @@ def _fetch_schema(file: DataFile) -> DataFile:
     """Return an equivalent file whose schema can be read without a request."""
     with translate_read_errors(f"file {file.path}"):
         has_footer = file.is_splittable and not file.is_local
-        return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()
+        return prefetch_footer(file) if has_footer else file.buffer_ends()
 
 
 class Schema:

@@ -186,7 +186,7 @@ def open_stored_table(
             "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
             "convert or rename it, with a leading '.' if it is not data"
         )
-    file = attach_checksums(file)
+    file = file if file.is_splittable and file.tail else attach_checksums(file)  # See `prefetch_footer`.
     if file.format is FileFormat.PARQUET:
         deleted_rows = file.metadata.deleted_rows if file.metadata else b""
         return omit_deleted_rows(_open_parquet(file), deleted_rows) if deleted_rows else _open_parquet(file)
@@ -198,6 +198,12 @@ def open_stored_table(
         return (replace(span, buffer_byte_count=min(file.size, READ_AHEAD_BYTES)) for span in table.read_spans(names))
 
     return table if file.is_local else replace(table, read_spans=read_spans)
+
+
+def prefetch_footer(file: DataFile) -> DataFile:
+    """Return an equivalent Parquet file, with its checksums, that can be opened without a request."""
+    file = attach_checksums(file)
+    return msgspec.structs.replace(file, tail=read_tail(file))
 
 
 def count_rows(file: DataFile, dialect: CsvDialect) -> int:

@@ -47,8 +47,8 @@ def read_tail(file: DataFile) -> bytes:
     page_hashes, file = file.observer.page_hashes, file.hash_reads(None)
     with _footer_locks_lock:
         lock = _footer_locks.setdefault(file, threading.Lock())
-    with lock:
-        tail = _read_footer(file)
+    with lock:  # A cached footer may not have been compared with the checksums.
+        tail = (_read_footer.__wrapped__ if file.observer.checksums else _read_footer)(file)
     if page_hashes:
         if not page_hashes.is_verifiable(file.size - len(tail), file.size):  # Its excess belongs to another split.
             tail = tail[_align_offset(file.size - measure_footer(file, tail)) - file.size :]
