@@ -67,7 +67,6 @@ def test_ids_that_differ_in_zero_decimals_stay_distinct(tmp_path):
     check_expectation(margins[0] < margins[1], margins)
 
 
-@expect_known_issue("the type of an id column comes from the schemas of a few files")
 def test_boolean_ids_of_one_small_file_equal_the_integers_of_the_others(tmp_path):
     for index in range(40):
         ads = [False, True] * 5 if index == 17 else [0, 1] * 20
@@ -75,4 +74,4 @@ def test_boolean_ids_of_one_small_file_equal_the_integers_of_the_others(tmp_path
         pq.write_table(rows, tmp_path / f"{index:02}.parquet")
     model = train_model(tmp_path, ids=("ad",))
     assert model.row_count == 1570
-    check_expectation((id_count := len(model.get_id_arrays()["ad"][0])) == 2, id_count)
+    assert len(model.get_id_arrays()["ad"][0]) == 2

@@ -247,3 +247,18 @@ def test_masked_boolean_rows_are_scored():
     matrix = np.ma.array([[True, False], [True, True]], mask=[[False, True], [False, False]])
     scores = model.predict_proba({"v": list(matrix)})
     assert_array_equal(scores, model.predict_proba({"v": matrix}))
+
+
+@pytest.mark.parametrize("null", [pd.NA, np.float32("nan"), np.ma.masked, pa.scalar(None), None], ids=repr)
+@pytest.mark.parametrize("form", ["list", "dense", "sparse"])
+def test_one_row_may_have_a_null_vector_or_arrow_scalars(form, null):
+    columns = (InputColumn("x"), *(InputColumn(name, has_indicator=True) for name in NAMES))
+    model = build_encoded_model(Encoding(columns=columns, allows_missing=True))
+    column = pa.array(MATRIX.tolist()) if form == "list" else COLUMNS[form]
+    table = pa.table({"x": [1.0, 2.0], "v": pa.concat_arrays([pa.nulls(1, column.type), column[:1]])})
+    expected, frame = model.compute_margins(table), table.to_pandas(types_mapper=pd.ArrowDtype)
+    assert_allclose(model.compute_margins({"x": 1.0, "v": null}), expected[:1])
+    assert_allclose(model.compute_margins({"x": [1.0, 2.0], "v": list(table["v"])}), expected)
+    for index in range(2):
+        for row in frame.iloc[index], {name: table[name][index] for name in table.column_names}:
+            assert_allclose(model.compute_margins(row), expected[index])

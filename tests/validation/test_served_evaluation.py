@@ -9,6 +9,7 @@ from scipy.special import expit
 from detnewton.evaluation.evaluator import evaluate_files
 from detnewton.formats.settings import DataSettings
 from testing.http import send_request
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.metrics import compute_expected_metrics
 from testing.retrains import retrain_hour
 from testing.shards import write_columns
@@ -73,6 +74,23 @@ def test_omitted_column_that_a_file_lacks_is_missing_there_as_in_evaluate(start_
     expected = evaluate_files(cluster.client.get_model(), str(tmp_path / "data/hour-1"), DataSettings())
     actual = retrain_hour(cluster, 1, features=["x"]).served_evaluation
     assert (actual.log_loss, actual.calibration) == pytest.approx((expected.log_loss, expected.calibration), rel=1e-6)
+
+
+@expect_known_issue("the sampled schemas lack the column, so it counts as having left the files")
+def test_omitted_column_of_only_an_unsampled_file_is_scored_as_in_evaluate(start_cluster, tmp_path):
+    for hour, index in np.ndindex(2, 5):
+        generator, row_count = np.random.default_rng((hour, index)), 1000 if index == 3 else 3000
+        columns = {"x": generator.normal(size=row_count), "size": generator.integers(3, size=row_count)}
+        columns["label"] = generator.logistic(size=row_count) < columns["x"] + (columns["size"] if index == 3 else -2)
+        stored = {name: values for name, values in columns.items() if name != "size" or index == 3}
+        write_columns(tmp_path / f"data/hour-{hour}/{index}.parquet", stored)
+    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    assert retrain_hour(cluster, 0, missing="indicator").state == "published"
+    expected = evaluate_files(cluster.client.get_model(), str(tmp_path / "data/hour-1"), DataSettings())
+    actual = retrain_hour(cluster, 1, features=["x"]).served_evaluation
+    check_expectation(
+        actual.log_loss == pytest.approx(expected.log_loss, rel=1e-6), (actual.log_loss, expected.log_loss)
+    )
 
 
 def read_gauges(cluster, replica_name):

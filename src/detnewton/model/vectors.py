@@ -1,6 +1,5 @@
 """Columns that hold a vector in each row: Arrow lists, and the dense and sparse vectors of Spark ML."""
 
-import math
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
@@ -102,12 +101,12 @@ def convert_to_elements(
     """
     if hasattr(values, "toArray"):
         values = values.toArray()
-    values = _fill_masked(values)
+    values = None if values is np.ma.masked else _fill_masked(values)
     if isinstance(values, np.ndarray) and values.ndim == 2:
         return _transpose(values), values.shape[1]
     if hasattr(values, "to_arrow"):
         values = values.to_arrow()
-    if isinstance(values, dict) or values is None or (isinstance(values, float) and math.isnan(values)):
+    if isinstance(values, dict | pa.Scalar) or _is_missing(values):
         values = build_vector_array([values])
     elif not isinstance(values, pa.Array | pa.ChunkedArray):
         items = list(values)
@@ -144,11 +143,15 @@ def _is_single_vector(items: list[Any], is_single_row: bool | None, expected_len
 
 
 def build_vector_array(vectors: list[Any]) -> pa.Array:
+    if vectors and all(isinstance(vector, pa.Scalar) for vector in vectors):
+        data_type = next((vector.type for vector in vectors if vector.is_valid), None)
+        return pa.array([vector.as_py() for vector in vectors], data_type)
     if vectors and {*map(type, vectors)} <= {list, np.ndarray} and len({*map(len, vectors)}) == 1:
         # Complete rows are converted at once.
         matrix = np.array(vectors)
         if matrix.ndim == 2 and matrix.size and matrix.dtype.char in "fd":
             return pa.FixedSizeListArray.from_arrays(matrix.ravel(), matrix.shape[1])
+    vectors = [None if vector is np.ma.masked or _is_missing(vector) else vector for vector in vectors]
     is_spark = any(isinstance(vector, dict) for vector in vectors)
     return pa.array(
         vectors if is_spark else _widen_vectors(vectors), _SPARK_TYPE if is_spark else None, from_pandas=True
