@@ -50,7 +50,7 @@ class Fault:
 class FaultyStore(FileStore):
     """It has one Parquet file for each of `file_count` seeds, and their hashes from before any fault."""
 
-    find_file = list_directory = list_tree = write_file = None
+    list_directory = list_tree = write_file = None
 
     def __init__(self, file_count=1, compression="none"):
         self.faults, self.tables, self.files, self.hashes = [], {}, {}, {}
@@ -76,6 +76,9 @@ class FaultyStore(FileStore):
             offset = column.data_page_offset + column.total_compressed_size // 4
         self.faults.append(fault := Fault(kind, path, offset, count))
         return fault
+
+    def find_file(self, path):
+        return self.files.get(path)
 
     def read_blocks(self, file, start, stop):
         content = bytearray(self._contents[file.path][start:stop])
