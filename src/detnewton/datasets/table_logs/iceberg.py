@@ -17,7 +17,7 @@ from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
-from pyiceberg.transforms import BucketTransform, VoidTransform, YearTransform
+from pyiceberg.transforms import BucketTransform, IdentityTransform, VoidTransform, YearTransform
 from pyiceberg.types import BinaryType, DecimalType, DoubleType, FixedType, FloatType, UUIDType
 
 from detnewton.datasets.table_logs.base import LoggedFile, Partition, PartitionSelection, TableLog, convert_decimal
@@ -96,14 +96,14 @@ class IcebergLog(TableLog):
         specs = [*(spec for _, spec in sorted(table.specs().items())), table.spec()]
         self._latest_fields = {field.name: field for spec in specs for field in spec.fields}
         self._spec_fields = {
-            spec_id: {index: field for index, field in enumerate(spec.fields) if self._is_current(field)}
+            spec_id: [(index, key) for index, field in enumerate(spec.fields) for key in self._list_keys(field)]
             for spec_id, spec in table.specs().items()
         }
         self.partition_keys = [field.name for field in table.spec().fields]
         columns = (column for schema in table.schemas().values() for column in index_by_id(schema).values())
         float_ids = {column.field_id for column in columns if isinstance(column.field_type, FloatType)}
         self._mapping = encode_column_mapping(_map_columns(self._schema, table.name_mapping() or (), float_ids))
-        fields = [field for spec in self._spec_fields.values() for field in spec.values()]
+        fields = [field for spec in self._spec_fields.values() for _, field in spec]
         self.numeric_keys = tuple({field.name for field in fields if self._is_numeric(field)})
         self._commit_times = {snapshot.snapshot_id: snapshot.timestamp_ms / 1000 for snapshot in table.snapshots()}
         self.temporal_keys = tuple(sorted({field.name for field in fields if self._is_temporal(field)}))
@@ -203,9 +203,9 @@ class IcebergLog(TableLog):
 
     def _decode_bounds(self, file: ManifestFile) -> _Manifest:
         bounds = {}
-        for index, summary in enumerate(file.partitions or ()):
-            field = self._spec_fields[file.partition_spec_id].get(index)
-            if field is None or summary.contains_null or summary.contains_nan:
+        summaries = dict(enumerate(file.partitions or ()))
+        for index, field in self._spec_fields[file.partition_spec_id]:
+            if (summary := summaries.get(index)) is None or summary.contains_null or summary.contains_nan:
                 continue
             data_type: Any = field.transform.result_type(self._schema.find_type(field.source_id))
             if summary.lower_bound and summary.upper_bound and not isinstance(data_type, _UNORDERED_TYPES):
@@ -216,19 +216,26 @@ class IcebergLog(TableLog):
     def _get_partition(self, file: DataFile) -> Partition:
         return {
             field.name: self._convert_value(field, file.partition[index])
-            for index, field in self._spec_fields[file.spec_id].items()
+            for index, field in self._spec_fields[file.spec_id]
         }
 
-    def _is_current(self, field: PartitionField) -> bool:
-        """An earlier spec keeps its fields after their source column is dropped, or another field takes their name."""
+    def _list_keys(self, field: PartitionField) -> list[PartitionField]:
+        """Return `field` under each name that now denotes its values. For an identity, its column's name is one.
+
+        An earlier spec keeps a field after it is renamed, its source column is dropped, or another one takes its name.
+        """
+        column_name = self._schema.find_column_name(field.source_id)
+        if column_name is None or isinstance(field.transform, VoidTransform):
+            return []
         column_ids = {column.name: column.field_id for column in self._schema.fields}
-        latest = self._latest_fields[field.name]
-        return (
-            not isinstance(field.transform, VoidTransform)
-            and (field.source_id, field.transform) == (latest.source_id, latest.transform)
-            and self._schema.find_column_name(field.source_id) is not None
-            and column_ids.get(field.name, field.source_id) == field.source_id
-        )
+        names = [
+            name
+            for name, latest in self._latest_fields.items()
+            if (field.source_id, field.transform) == (latest.source_id, latest.transform)
+            and column_ids.get(name, field.source_id) == field.source_id
+        ]
+        names += [column_name] if isinstance(field.transform, IdentityTransform) else []
+        return [field.model_copy(update={"name": name}) for name in dict.fromkeys(names)]
 
     def _is_temporal(self, field: PartitionField) -> bool:
         is_time = str(self._schema.find_type(field.source_id)).startswith(("date", "timestamp"))
