@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from detnewton.datasets.partitions import create_partition_filter, parse_path_metadata
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.evaluation.kept_columns import KeptColumns
 from detnewton.evaluation.predictions import (
     compute_span_margins,
     create_executor,
@@ -109,8 +110,10 @@ def _score_spans(
     """Yield the arguments of `ScoredRows.append_rows` for the selected rows of each span."""
     role_columns, roles, conventions = get_role_columns(settings), RoleReader(settings), set[Convention]()
     other_columns = [*role_columns, *list_filter_columns(settings.row_filter), *segment_index.column_names]
+    files = find_input_files(input_path)
+    segment_columns = KeptColumns(models[0], files, settings, list(segment_index.column_names))
     with create_executor() as executor:
-        for file in _select_files(files := find_input_files(input_path), settings):
+        for file in _select_files(files, settings):
             with translate_read_errors(f"file {file.path}"):
                 try:
                     table, input_columns = open_input(
@@ -118,7 +121,7 @@ def _score_spans(
                     )
                     check_columns(table, role_columns, parses_text=True)
                     check_filter_columns(table, settings.row_filter)
-                    segment_index.check_columns(table)
+                    segment_index.check_columns(table := segment_columns.add_absent_columns(file, table))
                 except InputError:
                     if is_empty_file(file):
                         continue

@@ -1,4 +1,4 @@
-"""The input columns that `predict --keep` copies to its output."""
+"""The input columns that `predict --keep` copies to its output, or by which `evaluate --by` groups the rows."""
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -36,7 +36,7 @@ class KeptColumns:
     def list_fields(self, file: DataFile, table: TableFile, *, is_final: bool) -> list[pa.Field]:
         """Return the columns with their types in `file`.
 
-        If `is_final`, these become the output's types, so the other files complete that of nulls or a table's structs.
+        If `is_final`, these become the output's types, so the other files complete that of nulls, and widen a table's.
         """
         fields = []
         for name in self._names:
@@ -45,7 +45,8 @@ class KeptColumns:
             data_type = _find_type(file, table, name)
             if is_final and pa.types.is_null(data_type):
                 data_type = next((item for item in self._read_types(name) if not pa.types.is_null(item)), data_type)
-            if is_final and pa.types.is_nested(data_type) and _get_leaf_columns(file):
+            # No table promotes a timestamp, and a finer unit has a smaller range.
+            if is_final and _get_leaf_columns(file) and not pa.types.is_timestamp(data_type):
                 schemas = [pa.schema([(name, item)]) for item in dict.fromkeys([data_type, *self._read_types(name)])]
                 with suppress(pa.ArrowInvalid, pa.ArrowTypeError):  # `read_kept_column` then names the file.
                     data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]

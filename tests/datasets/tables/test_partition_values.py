@@ -12,8 +12,10 @@ import pytest
 from deltalake import write_deltalake
 from msgspec import UNSET
 from pyiceberg.catalog import load_catalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
-from pyiceberg.types import DoubleType, StringType
+from pyiceberg.typedef import Record
+from pyiceberg.types import DoubleType, LongType, StringType
 
 from detnewton.datasets.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import InputError
@@ -187,6 +189,57 @@ def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path
     with pytest.raises(InputError, match=r"has an earlier partition spec, without \['b'\]"):
         count_rows(f"{table.metadata_location}/b=1")
     assert count_rows(table.metadata_location) == 12000
+
+
+@pytest.mark.parametrize(
+    ("values", "transform", "value"), [(TIMES, DayTransform(), "2027-03-02"), ([1, 2, 3], IdentityTransform(), 2)]
+)
+def test_renamed_iceberg_partition_field_selects_earlier_and_later_files(tmp_path, values, transform, value):
+    table = write_iceberg_table(tmp_path, create_keyed_rows(values), transform, "before")
+    table.update_spec().rename_field("before", "after").commit()
+    table.append(create_keyed_rows(values))
+    assert count_rows(f"{table.metadata_location}/after={value}") == 600
+    assert count_rows(table.metadata_location, f"after = {value!r}") == 600
+
+
+def test_renamed_identity_column_has_its_partition_value_in_files_that_do_not_store_it(tmp_path):
+    """A table that was migrated from Hive has such files."""
+    table = write_iceberg_table(tmp_path, create_keyed_rows(["de", "fr"]), IdentityTransform(), "key")
+    pq.write_table(create_keyed_rows(["de"]).drop_columns("key"), path := tmp_path / "migrated.parquet")
+    with table.transaction() as transaction:
+        transaction.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with transaction.update_snapshot().fast_append() as update:
+            file = DataFile.from_args(
+                content=DataFileContent.DATA,
+                file_path=f"file://{path}",
+                file_format=FileFormat.PARQUET,
+                partition=Record("de"),
+                record_count=300,
+                file_size_in_bytes=path.stat().st_size,
+            )
+            file.spec_id = table.spec().spec_id
+            update.append_data_file(file)
+    table.update_schema().rename_column("key", "market").commit()
+    assert count_rows(table.metadata_location, "market = 'de'") == 600
+
+
+@pytest.mark.parametrize(("stored_type", "new_type", "value"), [("i4", LongType(), 2**40), ("f4", DoubleType(), 0.1)])
+@pytest.mark.parametrize("is_promoted_file_first", [False, True])
+def test_predict_keeps_a_promoted_column(tmp_path, stored_type, new_type, value, is_promoted_file_first):
+    rows = create_keyed_rows([int(is_promoted_file_first)]).append_column("f", [np.ones(300, stored_type)])
+    table = write_iceberg_table(tmp_path, rows, IdentityTransform(), "key")
+    table.update_schema().update_column("f", new_type).commit()
+    table.append(create_keyed_rows([int(not is_promoted_file_first)]).append_column("f", [np.full(300, value)]))
+    assert set(map(float, read_kept_cells(tmp_path, table.metadata_location, "f"))) == {1, value}
+
+
+def test_evaluation_by_an_added_column_has_a_null_segment(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows(["a"]).drop_columns("key"))
+    write_deltalake(tmp_path, create_keyed_rows(["a", "b"]), mode="append", schema_mode="merge")
+    segments = evaluate_files(MODEL, str(tmp_path), DataSettings(), ["key"]).segments
+    assert {segment.values["key"]: segment.row_count for segment in segments} == {None: 300, "a": 300, "b": 300}
+    with pytest.raises(InputError, match="'other' of --by is missing"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(), ["other"])
 
 
 def test_where_compares_a_promoted_float_as_a_double(tmp_path):
