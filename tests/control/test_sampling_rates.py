@@ -72,6 +72,15 @@ def test_rates_of_a_model_with_another_weight_count_if_both_models_state_rates(r
     assert list_skipped_hours(world, "challenger") == expected
 
 
+@pytest.mark.parametrize("role", ["weight", "offset"])
+def test_snapshots_whose_correcting_column_the_request_omits_are_skipped(role):
+    world = publish_rates(*(("default", hour, 0.1) for hour in (0, 1)), **{role: "correction"})
+    submit_rate(world, "default", 3, 0.1)
+    assert world.finish() and list_skipped_hours(world) == [0, 1, 2]
+    request = world.build_request("hour-5", "default", negative_sampling_rate=0.1, **{role: "correction"})
+    assert find_rate_conflicts(world.state, request, {f"hour-{hour}": hour for hour in range(5)}) == {}
+
+
 def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts(monkeypatch):
     monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 1)
     world = publish_rates()

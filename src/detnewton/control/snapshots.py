@@ -1,7 +1,7 @@
 """What the recorded verdicts and sampling rates say about the older snapshots of a window."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, TrainingRequest
 from detnewton.formats.catalog import Catalog
@@ -34,13 +34,14 @@ def find_failures(
 
 
 def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Mapping[str, int]) -> dict[str, str]:
-    """Return the cause for each older snapshot in `times` that may have another `negative_sampling_rate`.
+    """Return the cause for each older snapshot in `times` that may be sampled at another rate.
 
     The files do not reveal their rate. One for which none was stated may have that of either neighbour.
     """
-    rate, rates, causes = request.settings.negative_sampling_rate, _collect_rates(state, request), {}
+    rate, rates = request.settings.negative_sampling_rate, _collect_rates(state, request)
+    causes = _find_omitted_corrections(state, request, times)
     if set(rates.values()) == {rate}:
-        return {}
+        return causes
     for name, neighbors in _find_neighbors(state, request, rates, times).items():
         if other := next((other for other in neighbors if rates[other] != rate), None):
             subject = "it has" if other == name else f"its rate is unknown, and {other!r} has"
@@ -48,15 +49,40 @@ def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Ma
     return causes
 
 
+def _find_omitted_corrections(
+    state: ClusterState, request: TrainingRequest, times: Mapping[str, int]
+) -> dict[str, str]:
+    """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling."""
+    own_columns = Sampling.from_settings(request.settings).columns
+    omitted_columns: dict[str, list[str]] = {
+        name: [
+            column for column, own in zip(item.columns[1:], own_columns[1:], strict=True) if column and column != own
+        ]
+        for name, record in state.get_model(request.model).snapshots.items()
+        if (item := record.sampling)
+    }
+    omitted_columns[request.snapshot.name], causes = [], {}
+    if not any(omitted_columns.values()):
+        return {}
+    for name, neighbors in _find_neighbors(state, request, omitted_columns, times).items():
+        if other := next(filter(omitted_columns.get, neighbors), None):
+            subject = "it was" if other == name else f"its sampling is unknown, and {other!r} was"
+            causes[name] = (
+                f"{subject} trained with the weight or offset {omitted_columns[other]}, which this retrain omits"
+            )
+    return causes
+
+
 def _find_neighbors(
-    state: ClusterState, request: TrainingRequest, rates: Mapping[str, float], times: Mapping[str, int]
+    state: ClusterState, request: TrainingRequest, stated_names: Collection[str], times: Mapping[str, int]
 ) -> dict[str, list[str]]:
-    """Return for each snapshot in `times` its own name if `rates` has it, else the adjacent names in `rates`."""
-    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in rates)
+    """Return for each snapshot in `times` its own name if it is among `stated_names`, else the adjacent ones."""
+    stated_times = ((times.get(name, _find_series_time(state, request, name)), name) for name in stated_names)
     stated, neighbors = sorted((time, name) for time, name in stated_times if time is not None), {}
     for name, time in times.items():
         index = bisect_left(stated, (time, name))
-        neighbors[name] = [name] if name in rates else [other for _, other in stated[max(0, index - 1) : index + 1]]
+        adjacent_names = [other for _, other in stated[max(0, index - 1) : index + 1]]
+        neighbors[name] = [name] if name in stated_names else adjacent_names
     return neighbors
 
 
