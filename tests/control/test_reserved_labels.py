@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from detnewton.config.coordinator import ModelConfig
 from detnewton.control import commands, outcomes
 from detnewton.control.state import ClusterState
 from detnewton.formats.codec import decode_value, encode_value
@@ -70,6 +71,23 @@ def test_upgrade_reserves_every_label_that_the_state_shows(monkeypatch):
 
     assert upgrade_state(world.state, world.config, world.now) is world.state
     assert list_reserved_columns(world) == ("cancelled", "converted", "in_attempt", "sold", "viewed")
+
+
+@pytest.mark.parametrize("is_offset", [False, True])
+def test_restart_releases_a_column_that_only_the_former_configuration_reserved(is_offset):
+    world = World()
+    config = world.config
+    if is_offset:
+        world.config = replace(config, training=replace(config.training, offset="price"))
+    else:
+        world.config = replace(config, models={"unused": ModelConfig(training={"label": "price"})})
+    world.state = upgrade_state(world.state, world.config, world.now)
+    assert "price" in list_reserved_columns(world, model="other", label="converted") and world.finish()
+
+    world.config = config
+    world.state = upgrade_state(world.state, config, world.now)
+
+    assert list_reserved_columns(world) == ("converted",)
 
 
 def test_labels_outlast_a_deletion_by_a_leader_of_release_0_5():

@@ -377,6 +377,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     Release 0.5.0 stores a deleted model's label here under that model's name. The other keys begin with "/", as no
     model's name does, so a leader of that release keeps and applies them.
     """
+    has_all_labels: bool = False
+    """`reserved_labels` has those of release 0.5.0's retrains. A leader of that release drops this field."""
     retrains: dict[str, Retrain] = {}
     discarded_attempt_number: int = 0
     """The highest `Attempt.number` of the retrains that were deleted or have expired."""

@@ -14,7 +14,9 @@ from detnewton.formats.reports import RetrainState
 def upgrade_state(state: ClusterState, config: DeploymentConfig, now: float) -> ClusterState:
     """Return `state` itself if it has them all. Every term calls this, because a leader of 0.5.0 may precede it."""
     draft = StateDraft(state, config, now)
-    reserve_labels(draft, _iterate_labels(state, config))
+    if not state.has_all_labels:
+        reserve_labels(draft, _iterate_labels(state, config))
+        draft.update_cluster(has_all_labels=True)
     for retrain in (item for item in state.retrains.values() if _has_current_time(state, item.request)):
         for attempt in filter(None, (retrain.result, retrain.attempt)):
             if attempt.state is RetrainState.PUBLISHED and (files := attempt.files):
