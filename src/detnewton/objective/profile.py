@@ -14,12 +14,7 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
-from detnewton.model.categories import (
-    InexactCategoryError,
-    canonicalize_category,
-    has_control_character,
-    resolve_category_type,
-)
+from detnewton.model.categories import TEXT_CELL, InexactCategoryError, canonicalize_category, resolve_category_type
 from detnewton.model.cell_text import BOOLEAN_WORDS, MISSING_CATEGORY, is_missing_number
 from detnewton.model.encoding import CategoryType, Encoding, InputColumn
 from detnewton.objective.buckets import SampleSum
@@ -41,7 +36,7 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     sketches: dict[str, bytes] = {}
     """By numeric column, if missing cells are allowed."""
-    histograms: dict[str, bytes] = {}
+    order_statistics: dict[str, bytes] = {}
     """Of the columns of `sketches`. Workers of release 0.5.0 omit them."""
     samples: dict[str, bytes] = {}
     """By column of the setting `bucket`."""
@@ -98,7 +93,7 @@ class ProfileSum:
         self._binary_columns.update(profile.binary_columns)
         self.extra_columns.update(profile.extra_columns)
         self.sketches.add_columns(profile.sketches)
-        self.sketches.histograms.add_columns(profile.histograms)
+        self.sketches.order_statistics.add_columns(profile.order_statistics)
         self.sample_sum.add_samples(profile.samples)
 
     def add_sum(self, other: "ProfileSum") -> None:
@@ -107,13 +102,13 @@ class ProfileSum:
             self._counts[name].update(counts)
         self._binary_columns |= other._binary_columns
         self.sketches.add_columns(other.sketches.merge_columns())
-        self.sketches.histograms.add_columns(other.sketches.histograms.merge_columns())
+        self.sketches.order_statistics.add_columns(other.sketches.order_statistics.merge_columns())
         self.sample_sum.add_samples(other.sample_sum.samples)
 
     def _has_binary_categories(self, name: str) -> bool:
         """Some writers store text as binary, so only a category that cannot be text counts, and no rare one."""
         spellings = (spelling for spelling, count in self._counts[name].items() if count >= MIN_CATEGORY_ROW_COUNT)
-        return name in self._binary_columns and any(map(has_control_character, spellings))
+        return name in self._binary_columns and not all(map(TEXT_CELL.fullmatch, spellings))
 
     def build_encoding(
         self, column_names: list[str], allows_missing: bool, allows_exact_types: bool = True
@@ -177,7 +172,7 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         sketches=total.sketches.merge_columns(),
-        histograms=total.sketches.histograms.merge_columns(),
+        order_statistics=total.sketches.order_statistics.merge_columns(),
         samples=total.sample_sum.samples,
         binary_columns=sorted(total._binary_columns),
         extra_columns=sorted(total.extra_columns),
