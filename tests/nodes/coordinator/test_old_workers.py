@@ -14,10 +14,11 @@ from detnewton.training.retrain.messages import WorkerIdentity
 
 
 @pytest.mark.parametrize(("ages", "expected"), [([1.0, 1.0], True), ([1.0, None], False)])
-async def test_id_types_need_the_join_of_every_worker_to_be_of_this_release(ages, expected):
+@pytest.mark.parametrize("names", ["ab", "aa"], ids=["two workers", "standby relay"])
+async def test_id_types_need_the_join_of_every_worker_to_be_of_this_release(names, ages, expected):
     registry = Registry(Mock(), Mock(), Mock())
-    for name, age_seconds in zip("ab", ages, strict=True):
-        join = WorkerJoined("token", name, "site", "process", age_seconds=age_seconds)
+    for index, (name, age_seconds) in enumerate(zip(names, ages, strict=True)):
+        join = WorkerJoined("token", name, "site", "process", is_standby=name in names[:index], age_seconds=age_seconds)
         assert registry.add_worker(Mock(), WorkerIdentity(name, "site"), join)
     drivers = Drivers(Mock(get_workers=registry.get_workers), TimingSettings(), Mock())
     start = RetrainStart(retrain_id="id", spec=Mock(), window=Window(catalogs=[]), epoch=1)

@@ -111,6 +111,12 @@ class _Process:
     def get_subscribed_routes(self) -> list[Connection]:
         return [route for route in self.routes if route.is_subscribed and route not in self.standby_relays]
 
+    def get_worker(self) -> ConnectedWorker:
+        """Return it as on the newest route. A relay of release 0.5.0 counts on any, which may become the last."""
+        worker = self.routes[self.get_newest_route()]
+        has_old_route = any(item.has_old_release for item in self.routes.values())
+        return msgspec.structs.replace(worker, has_old_release=True) if has_old_route else worker
+
     def get_newest_route(self) -> Connection:
         """Prefer a subscribed one."""
         if len(self.routes) == 1:
@@ -141,7 +147,7 @@ class Registry:
         self._closed_received_byte_count = 0
 
     def get_workers(self) -> list[ConnectedWorker]:
-        return [process.routes[process.get_newest_route()] for process in self._processes.values()]
+        return [process.get_worker() for process in self._processes.values()]
 
     def list_start_times(self) -> list[tuple[float, float]]:
         """Return each worker's start by this hub's monotonic clock and by its own wall clock, if both are known."""
