@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing connectors.
 
 **Fix.** An identity field's value also has the current name of its source column.
 
-**Test.** `test_renamed_identity_column_has_its_partition_value_in_files_that_do_not_store_it` in `tests/datasets/tables/test_partition_values.py`.
+**Test.** `test_identity_column_has_its_partition_value_in_files_that_do_not_store_it` in `tests/datasets/tables/test_partition_values.py`.
 
 **Cost.** One more value for each file of a table whose field and column differ in name; not measured.

@@ -1,6 +1,6 @@
 """Partition values, which a table's log or a path's `KEY=VALUE` directories state, as constant columns of a file."""
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
 from decimal import Decimal
 from functools import cache, partial
@@ -21,7 +21,8 @@ PartitionFilter = Callable[[FileMetadata], bool]
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 _PARTITION_METADATA = {b"detnewton.partition": b""}
-_MAX_DECIMAL_PRECISION = 38
+_ADDED_METADATA = {b"detnewton.added": b""}
+MAX_DECIMAL_PRECISION = 38
 _TYPES = {bool: pa.bool_(), int: pa.int64(), float: pa.float64(), str: pa.string(), type(None): pa.null()}
 
 
@@ -47,7 +48,12 @@ def parse_path_metadata(path: str, stored_names: Collection[str] = ()) -> FileMe
 
 
 def is_partition_field(field: pa.Field) -> bool:
-    return bool(field.metadata == _PARTITION_METADATA)
+    return field.metadata in (_PARTITION_METADATA, _ADDED_METADATA)
+
+
+def is_added_field(field: pa.Field) -> bool:
+    """Return whether it is among the `added_names` of `add_partition_columns`."""
+    return bool(field.metadata == _ADDED_METADATA)
 
 
 def list_unselected_keys(table: TableFile, settings: DataSettings) -> list[str]:
@@ -80,13 +86,18 @@ def _find_decimal_scales(column_mapping: bytes) -> dict[str, int]:
     return {name: column.decimal_scale for name, column in columns.items() if column.decimal_scale}
 
 
-def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> TableFile:
-    """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys."""
+def add_partition_columns(
+    table: TableFile, metadata: FileMetadata | None, added_names: Iterable[str] = ()
+) -> TableFile:
+    """Append a column for each key that `table` lacks. Without `metadata`, its path gives the keys.
+
+    Each of `added_names` that `table` lacks is null.
+    """
     is_untyped, metadata = metadata is None, metadata or parse_path_metadata(table.path)
-    stored_names = set(map(fold_name, table.schema.names)) if metadata.partition_values else set()
-    if not (
-        constants := {key: value for key, value in metadata.partition_values if fold_name(key) not in stored_names}
-    ):
+    keys = dict(metadata.partition_values)
+    values = keys | {name: None for name in added_names if name not in keys}
+    stored_names = set(map(fold_name, table.schema.names)) if values else set()
+    if not (constants := {key: value for key, value in values.items() if fold_name(key) not in stored_names}):
         return table
     temporal_names = frozenset(fold_name(key) for key in metadata.temporal_keys if key in constants)
     decimal_names = frozenset(fold_name(key) for key in metadata.decimal_keys if key in constants)
@@ -95,8 +106,11 @@ def add_partition_columns(table: TableFile, metadata: FileMetadata | None) -> Ta
     cells: dict[str, PartitionValue | Decimal] = dict(constants)
     for key, scale in _find_decimal_scales(metadata.column_mapping).items():
         if constants.get(key) is not None:
-            types[key], cells[key] = pa.decimal128(_MAX_DECIMAL_PRECISION, scale), Decimal(str(constants[key]))
-    fields = [pa.field(key, data_type, metadata=_PARTITION_METADATA) for key, data_type in types.items()]
+            types[key], cells[key] = pa.decimal128(MAX_DECIMAL_PRECISION, scale), Decimal(str(constants[key]))
+    fields = [
+        pa.field(key, data_type, metadata=_PARTITION_METADATA if key in keys else _ADDED_METADATA)
+        for key, data_type in types.items()
+    ]
     schema = pa.schema([*table.schema, *fields], table.schema.metadata)
 
     def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:

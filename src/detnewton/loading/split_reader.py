@@ -18,7 +18,7 @@ import xxhash
 
 from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
-from detnewton.datasets.partitions import is_partition_field
+from detnewton.datasets.partitions import is_added_field
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
@@ -350,10 +350,7 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
         has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
         id_columns = list_stored_id_columns(table, divide_columns(names, settings)[1])
-        keys = dict(file.metadata.partition_values) if file.metadata else None
-        predates_filter = keys is not None and any(
-            is_partition_field(item) and item.name not in keys for item in table.schema
-        )
+        predates_filter = any(map(is_added_field, table.schema))
         return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns, predates_filter)
 
 

@@ -25,7 +25,7 @@ class MappedColumn(msgspec.Struct, frozen=True, array_like=True):
     elements: tuple["MappedColumn", ...] = ()
     """A list's element, or a map's key and value, if one of them contains a struct."""
     decimal_scale: int = 0
-    """Of a decimal partition key that the files do not store."""
+    """Of a decimal column that is a partition key, or that earlier files store with fewer decimals."""
 
 
 def encode_column_mapping(columns: Iterable[MappedColumn]) -> bytes:

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Sequence
 import pyarrow as pa
 from msgspec.structs import replace
 
-from detnewton.datasets.partitions import is_partition_field, list_unselected_keys
+from detnewton.datasets.partitions import is_added_field, is_partition_field, list_unselected_keys
 from detnewton.errors import InputError, format_names
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.model.cell_text import NUMBER
@@ -126,11 +126,13 @@ def narrow_settings(table: TableFile, settings: DataSettings) -> tuple[DataSetti
     The dictionary has, by setting and pattern, the error for the case that no file has a match.
     """
     names, errors, changes = [*table.schema.names, *table.struct_types], {}, dict[str, tuple[str, ...]]()
+    absent_names = {name for name in list_unselected_keys(table, settings) if is_added_field(table.schema.field(name))}
+    matchable_names = [name for name in names if name not in absent_names]
     for setting in ("exclude", "features", "categorical", "ids", "bucket") if settings.missing else ("exclude",):
         patterns = getattr(settings, setting) or ()
         for pattern in patterns:
             try:
-                match_patterns(names, (pattern,), setting)
+                match_patterns(matchable_names, (pattern,), setting)
             except InputError as error:
                 errors[setting, pattern] = InputError(f"file {table.path}: {error}")
                 changes[setting] = tuple(item for item in patterns if (setting, item) not in errors)

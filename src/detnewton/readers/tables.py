@@ -12,7 +12,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.datasets.partitions import add_partition_columns
+from detnewton.datasets.partitions import MAX_DECIMAL_PRECISION, add_partition_columns
 from detnewton.datasets.snapshots import DataFile, list_directory_files
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
@@ -77,7 +77,8 @@ def open_table(
     `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
     table = _mark_promoted_floats(open_stored_table(file, dialect, empty_rows, max_span_bytes), file.metadata)
-    table = add_partition_columns(table, _add_null_columns(file.metadata, dialect))
+    table = _rescale_decimals(table, file.metadata)
+    table = add_partition_columns(table, file.metadata, _list_filter_leaves(file.metadata, dialect))
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -110,14 +111,38 @@ def _mark_promoted_floats(table: TableFile, metadata: FileMetadata | None) -> Ta
     return table.wrap_spans(read_spans, table.schema)
 
 
-def _add_null_columns(metadata: FileMetadata | None, dialect: CsvDialect) -> FileMetadata | None:
+def _rescale_decimals(table: TableFile, metadata: FileMetadata | None) -> TableFile:
+    """A decimal's digits identify an id or a category, so a widened column needs the table's scale in every file."""
+    columns = decode_leaf_columns(metadata.column_mapping) if metadata and metadata.column_mapping else {}
+    types = {
+        name: pa.decimal128(MAX_DECIMAL_PRECISION, column.decimal_scale)
+        for name, column in columns.items()
+        if column.decimal_scale and name in table.schema.names
+        if pa.types.is_decimal(stored_type := table.schema.field(name).type)
+        if stored_type.scale < column.decimal_scale
+    }
+    if not types:
+        return table
+
+    def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        for name, column in zip(names, span.read_columns(names), strict=True):
+            yield column.cast(types[name]) if name in types else column
+
+    def read_spans(stored: TableFile, names: list[str]) -> Iterator[RowSpan]:
+        for span in stored.read_spans(names):
+            pages = span.pages if types.keys().isdisjoint(names) else None
+            yield replace(span, read_columns=partial(read_columns, span), pages=pages)
+
+    fields = [field.with_type(types.get(field.name, field.type)) for field in table.schema]
+    return table.wrap_spans(read_spans, pa.schema(fields, table.schema.metadata))
+
+
+def _list_filter_leaves(metadata: FileMetadata | None, dialect: CsvDialect) -> list[str]:
     """A table's column of `where` is a constant null in the files that were written before it was added."""
     if not (metadata and metadata.column_mapping and isinstance(dialect, DataSettings) and dialect.row_filter):
-        return metadata
-    filter_names, values = set(map(fold_name, list_filter_columns(dialect.row_filter))), metadata.partition_values
-    names = sorted(decode_leaf_columns(metadata.column_mapping).keys() - dict(values).keys())
-    nulls = ((name, None) for name in names if fold_name(name) in filter_names)
-    return msgspec.structs.replace(metadata, partition_values=(*values, *nulls))
+        return []
+    filter_names = set(map(fold_name, list_filter_columns(dialect.row_filter)))
+    return [name for name in sorted(decode_leaf_columns(metadata.column_mapping)) if fold_name(name) in filter_names]
 
 
 def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[str] | None) -> bool:

@@ -42,10 +42,10 @@ def create_keyed_rows(values, seed=0):
     return rows.append_column("key", pa.array(values).take(np.arange(len(rows)) % len(values)))
 
 
-def write_iceberg_table(directory, rows, *partition_field):
+def write_iceberg_table(directory, rows, *partition_field, format_version=2):
     catalog = load_catalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
     catalog.create_namespace("ads")
-    table = catalog.create_table("ads.clicks", rows.schema)
+    table = catalog.create_table("ads.clicks", rows.schema, properties={"format-version": format_version})
     table.update_spec().add_field("key", *partition_field).commit()
     table.append(rows)
     return table
@@ -120,6 +120,16 @@ def test_where_reads_an_added_column_as_null_in_earlier_files(tmp_path):
     assert train_model(tmp_path, where="KEY <> 'a'").row_count == 300
     with pytest.raises(InputError, match="column 'other' of where is missing"):
         count_rows(tmp_path, "other IS NULL")
+
+
+@pytest.mark.parametrize("setting", ["features", "categorical", "ids"])
+def test_pattern_selects_an_added_column_of_where(tmp_path, setting):
+    write_deltalake(tmp_path, create_keyed_rows([1]).drop_columns("key"))
+    write_deltalake(tmp_path, rows := create_keyed_rows([1, 2]), mode="append", schema_mode="merge")
+    settings = {"missing": "indicator", "where": "key IS NULL OR key <> 3"}
+    actual, expected = (train_model(tmp_path, **settings, **{setting: (name,)}) for name in ("ke*", "key"))
+    assert actual.row_count == 900
+    np.testing.assert_allclose(actual.predict_proba(rows), expected.predict_proba(rows), atol=1e-3)
 
 
 def test_kept_struct_has_the_current_fields(tmp_path):
@@ -202,9 +212,11 @@ def test_renamed_iceberg_partition_field_selects_earlier_and_later_files(tmp_pat
     assert count_rows(table.metadata_location, f"after = {value!r}") == 600
 
 
-def test_renamed_identity_column_has_its_partition_value_in_files_that_do_not_store_it(tmp_path):
-    """A table that was migrated from Hive has such files."""
-    table = write_iceberg_table(tmp_path, create_keyed_rows(["de", "fr"]), IdentityTransform(), "key")
+@pytest.mark.parametrize(("format_version", "name"), [(2, "market"), (1, "key")], ids=["renamed", "field dropped"])
+def test_identity_column_has_its_partition_value_in_files_that_do_not_store_it(tmp_path, format_version, name):
+    """A table that was migrated from Hive has such files. Format 1 replaces a dropped field by a void one."""
+    rows = create_keyed_rows(["de", "fr"])
+    table = write_iceberg_table(tmp_path, rows, IdentityTransform(), "key", format_version=format_version)
     pq.write_table(create_keyed_rows(["de"]).drop_columns("key"), path := tmp_path / "migrated.parquet")
     with table.transaction() as transaction:
         transaction.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
@@ -219,8 +231,11 @@ def test_renamed_identity_column_has_its_partition_value_in_files_that_do_not_st
             )
             file.spec_id = table.spec().spec_id
             update.append_data_file(file)
-    table.update_schema().rename_column("key", "market").commit()
-    assert count_rows(table.metadata_location, "market = 'de'") == 600
+    update = (
+        table.update_spec().remove_field("key") if name == "key" else table.update_schema().rename_column("key", name)
+    )
+    update.commit()
+    assert count_rows(table.metadata_location, f"{name} = 'de'") == 600
 
 
 @pytest.mark.parametrize(("stored_type", "new_type", "value"), [("i4", LongType(), 2**40), ("f4", DoubleType(), 0.1)])
@@ -257,17 +272,35 @@ def test_where_compares_a_promoted_float_as_a_double(tmp_path):
     assert sum(select_span(span, row_filter).is_selected.sum() for span in spans) == 600
 
 
-def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
-    write_deltalake(tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]))
-    assert count_rows(tmp_path, "f = 0.1") == 300
+def widen_last_column(tmp_path, old_type, new_type):
     actions = map(json.loads, (tmp_path / f"_delta_log/{0:020}.json").read_text().splitlines())
     (action,) = (action for action in actions if "metaData" in action)
     schema = json.loads(action["metaData"]["schemaString"])
-    changes = [{"fromType": "float", "toType": "double"}]
-    schema["fields"][-1] |= {"type": "double", "metadata": {"delta.typeChanges": changes}}
+    changes = [{"fromType": old_type, "toType": new_type}]
+    schema["fields"][-1] |= {"type": new_type, "metadata": {"delta.typeChanges": changes}}
     action["metaData"]["schemaString"] = json.dumps(schema)
     (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
+
+
+def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]))
+    assert count_rows(tmp_path, "f = 0.1") == 300
+    widen_last_column(tmp_path, "float", "double")
     assert count_rows(tmp_path, "f > 0.1") == 300
+
+
+@pytest.mark.parametrize("role", ["categorical", "ids"])
+def test_widened_delta_decimal_has_one_identity_in_all_files(tmp_path, role):
+    old_rows, new_rows = (
+        create_keyed_rows(pa.array([Decimal("0.5"), Decimal("1.5")], pa.decimal128(6, scale)), scale)
+        for scale in (1, 2)
+    )
+    write_deltalake(tmp_path / "widened", old_rows)
+    widen_last_column(tmp_path / "widened", "decimal(6,1)", "decimal(6,2)")
+    write_deltalake(tmp_path / "widened", new_rows, mode="append")
+    write_deltalake(tmp_path / "rewritten", pa.concat_tables([old_rows.cast(new_rows.schema), new_rows]))
+    actual, expected = (train_model(tmp_path / name, **{role: ("key",)}) for name in ("widened", "rewritten"))
+    np.testing.assert_allclose(actual.predict_proba(new_rows), expected.predict_proba(new_rows), atol=1e-3)
 
 
 def test_mapping_of_a_column_without_a_promotion_has_four_fields():

@@ -171,8 +171,8 @@ def _map_columns(data_type: Any, mode: str, partition_keys: Collection[str] = ()
         is_promoted_float = field["type"] == "double" and "float" in earlier_types
         children = tuple(_map_columns(field["type"], mode))
         elements = _map_elements(field["type"], mode)
-        is_decimal_key = field["name"] in partition_keys and field["type"].startswith("decimal(")
-        scale = int(field["type"].rstrip(")").partition(",")[2] or 0) if is_decimal_key else 0
+        needs_scale = (field["name"] in partition_keys or type_changes) and str(field["type"]).startswith("decimal(")
+        scale = int(field["type"].rstrip(")").partition(",")[2] or 0) if needs_scale else 0
         yield MappedColumn(field["name"], field_id, (stored_name,), children, is_promoted_float, elements, scale)
 
 
