@@ -104,3 +104,53 @@ def test_a_truncated_hour_of_dependent_impressions_is_rejected(small_row_count, 
         columns = {f"x{index}": values for index, values in enumerate(features)}
         columns |= {"label": rates, "weight": np.round(1.0 * factor * counts)}
         assert bool(trainer.run_retrain([Hour(number, {"site": columns})]).violations) == (number == 3), number
+
+
+def generate_rates(generator, features, deviation, intercept=-2.5, max_count=20_000):
+    """Return the columns, and each row's true click probability."""
+    counts = generator.integers(max_count // 10, max_count, len(features))
+    probabilities = expit(0.1 * features.sum(axis=1) + generator.normal(intercept, deviation, len(features)))
+    columns = {f"x{index:02}": values for index, values in enumerate(features.T)}
+    return columns | {
+        "weight": 1.0 * counts,
+        "label": generator.binomial(counts, probabilities) / counts,
+    }, probabilities
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("row_count", "copy_count", "deviation", "intercept", "max_count", "is_harmful"),
+    [
+        (52, 1, 0.5, -2.5, 20_000, True),
+        (52, 1, 0.0, -2.5, 20_000, False),
+        (60, 8, 0.5, -2.5, 20_000, True),
+        (100, 5, 0.0, -2.5, 20, True),
+        (500, 5, 0.5, -2.5, 20_000, False),
+        (300, 1, 0.3, -2.5, 20_000, False),
+        (100, 1, 0.2, -1.8, 20_000, False),
+    ],
+    ids=["truncated", "exact", "copied", "copied small counts", "all copied", "night", "sale at night"],
+)
+def test_an_hour_of_fewer_distinct_rows_is_rejected_only_if_its_model_is_worse(
+    seed, row_count, copy_count, deviation, intercept, max_count, is_harmful
+):
+    trainer, generator = Trainer(weight="weight"), np.random.default_rng(seed)
+    served_columns = generate_rates(generator, generator.normal(size=(500, 30)), deviation, max_count=max_count)[0]
+    served = trainer.run_retrain([Hour(0, {"site": served_columns})])
+    (columns, _), (fresh_columns, probabilities) = (
+        generate_rates(generator, generator.normal(size=(count, 30)), deviation, intercept, max_count)
+        for count in (row_count, 20_000)
+    )
+    result = trainer.run_retrain([Hour(1, {"site": {k: np.tile(v, copy_count) for k, v in columns.items()}})])
+
+    margins = np.array([item.model.compute_margins(fresh_columns) for item in (result, served)])
+    loss, served_loss = (np.logaddexp(0, margins) - probabilities * margins).mean(axis=1)
+    assert (loss > 1.01 * served_loss) == is_harmful
+    assert bool(result.violations) == is_harmful, result.violations
+
+
+def test_a_table_with_one_row_for_each_category_may_lose_categories_and_drift():
+    trainer, generator = Trainer(weight="weight"), np.random.default_rng(0)
+    for number, row_count in enumerate([40, 20]):
+        columns = generate_rates(generator, np.eye(40)[:row_count, 1:], 0.2)[0]
+        assert not trainer.run_retrain([Hour(number, {"site": columns})]).violations

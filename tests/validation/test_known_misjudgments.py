@@ -57,7 +57,6 @@ def check_last_hour_is_harmless(hours, fresh_columns):
     check_expectation(losses[-1] < 1.02 * losses[-2], losses)
 
 
-@expect_known_issue("a nearly saturated fit hides the dispersion")
 def test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model():
     generator = np.random.default_rng(3)
     *hours, fresh_columns = (
@@ -67,7 +66,7 @@ def test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model():
     check_last_hour_is_harmless(hours, fresh_columns)
 
 
-@expect_known_issue("the model fits the heavy rows, so they leave no residuals")
+@expect_known_issue("the first hour of a lasting campaign has the same rows")
 def test_a_few_rows_with_most_impressions_give_no_worse_model():
     generator = np.random.default_rng(1)
     *hours, fresh_columns = (generate_click_rates(generator, 3000, 10, (20, 200), 0.25) for _ in range(5))
@@ -75,7 +74,6 @@ def test_a_few_rows_with_most_impressions_give_no_worse_model():
     check_last_hour_is_harmless(hours, fresh_columns)
 
 
-@expect_known_issue("only rows with the label 1 are compared for copies")
 def test_copied_rows_of_click_rates_give_no_worse_model():
     generator = np.random.default_rng(1)
     *hours, fresh_columns = (generate_click_rates(generator, 3000, 30, (2, 20), 0.1) for _ in range(5))
@@ -103,12 +101,23 @@ def test_hour_after_a_promotion_of_some_ads_is_published(start_cluster, tmp_path
     check_expectation(status.state == "published", status.reason)
 
 
-@expect_known_issue("one column's mean dominates the comparison")
 def test_rows_stay_in_sample_if_a_few_cells_of_one_column_are_corrected(start_cluster, tmp_path):
     columns = build_columns(100_000, seed=0)
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     publish_retrain(client, "hour-1")
     write_columns(path, columns | {"x0": columns["x0"] + (np.arange(100_000) < 1000)})
+    evaluation = run_retrain(client, "hour-1", publish=False).served_evaluation
+    check_expectation(evaluation.is_in_sample, evaluation)
+
+
+@expect_known_issue("other rows are held out, and the changed clicks do not confirm that the rows are the same")
+def test_rows_stay_in_sample_if_late_clicks_redraw_a_large_holdout(start_cluster, tmp_path):
+    columns = build_columns(20_000, seed=0)
+    write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)
+    client = start_cluster(tmp_path / "data", "--workers=1", "--holdout-fraction=0.3", replica_count=1).client
+    publish_retrain(client, "hour-1")
+    columns["label"][np.flatnonzero(columns["label"] == 0)[:5]] = 1
+    write_columns(path, {name: values[::-1] for name, values in columns.items()})
     evaluation = run_retrain(client, "hour-1", publish=False).served_evaluation
     check_expectation(evaluation.is_in_sample, evaluation)

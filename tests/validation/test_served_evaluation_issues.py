@@ -36,6 +36,8 @@ def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, 
         "new rows with the same labels": (build_columns(5000, seed=4) | {"label": columns["label"]}, False),
         "reversed": ({column: values[::-1] for column, values in columns.items()}, True),
         "corrected": ({column: values[25:] for column, values in columns.items()}, True),
+        "corrected columns": (columns | {"x0": columns["x0"] + 1, "x1": columns["x1"].clip(0)}, True),
+        "new rows with one equal column": (build_columns(5000, seed=5) | {"x0": columns["x0"]}, False),
         "late labels": (columns | {"label": np.where(np.arange(5000) % 50, columns["label"], 1)}, True),
     }
     for change, (replacement, expected) in replacements.items():

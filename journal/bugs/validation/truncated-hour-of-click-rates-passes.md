@@ -19,5 +19,7 @@ Counts of a sample that were multiplied by 100 had the same effect, and a defaul
 
 **Cost.** The loss sums and the baseline gain two numbers each. The time was not measured.
 
+It missed [a smaller fall of the rows](ninth-of-click-rates-passes.md), [copies](copied-click-rates-pass.md) and [a few heavy rows](heavy-rows-of-click-rates-pass.md).
+
 **Limit.** The default `id_l2` and the checks of click rates assume independent impressions, as they do for single rows. So counts that were multiplied by a factor
 that is no integer, or differs between rows, need an explicit `id_l2`.

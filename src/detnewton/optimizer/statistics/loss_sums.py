@@ -120,6 +120,8 @@ def sum_losses(
     observation_weights = decay if block.has_impression_counts else split_by_class(labels, weights / counts)
     # The holdout draws whole rows, so the impressions of a held-out row are one observation.
     held_out_weights = split_by_class(block.labels[block.held_out_rows], decay * block.held_out_weights)
+    # Soft labels may be a function of the features, so equal ones show no copies.
+    click_rates = labels if block.has_impression_counts else labels == 1
     return LossSums(
         {age: _sum_fields(training_margins, class_weights, observation_weights)},
         _sum_fields(held_out_margins, held_out_weights, held_out_weights),
@@ -127,7 +129,7 @@ def sum_losses(
         _sum_divergences(training_margins, totals, candidate_count),
         None if corrections is None else _sum_corrections(training_margins[-1], totals, corrections[sample.rows]),
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
-        _sum_duplicate_clicks(training_margins, labels == 1, totals, sample.multiplicities * counts),
+        _sum_duplicate_clicks(training_margins, click_rates, totals, sample.multiplicities * counts),
         _sum_dispersion(training_margins[0], labels, totals, weights / counts, decay)
         if block.has_impression_counts
         else (0.0, 0.0),
@@ -143,20 +145,25 @@ def _sum_dispersion(
 
 
 def _sum_duplicate_clicks(
-    margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray, multiplicities: np.ndarray
+    margins: np.ndarray, click_rates: np.ndarray, weights: np.ndarray, multiplicities: np.ndarray
 ) -> float:
     """Equal rows have equal margins. Unlike independent rows of one category, copies also have equal labels.
 
     The probability of that is the last model's: a candidate may have memorized the copies, unlike the one in service.
+    No model predicts equal rates between 0 and 1.
     """
+    rates = click_rates[is_click := click_rates > 0]
     values, indices, counts = np.unique(margins[0, is_click], return_inverse=True, return_counts=True)
-    group_losses = np.bincount(indices, np.logaddexp(0, -margins[-1, is_click]))
+    group_losses = np.bincount(indices, np.where(rates < 1, np.inf, np.logaddexp(0, -margins[-1, is_click])))
     is_copied = (counts > 1) & (group_losses > -math.log(_MAX_COINCIDENCE_PROBABILITY))
     if not is_copied.any():
         return 0.0
+    group_rates = np.zeros(len(values))
+    group_rates[indices] = rates
+    is_copied &= np.bincount(indices, rates != group_rates[indices]) == 0
     is_copied &= ~np.isin(values, margins[0, ~is_click])
     copy_counts = np.bincount(indices, multiplicities[is_click])
-    return float(weights[is_click] @ (is_copied * (1 - 1 / copy_counts))[indices])
+    return float(weights[is_click] * rates @ (is_copied * (1 - 1 / copy_counts))[indices])
 
 
 def _sum_predictions(margins: np.ndarray, weights: np.ndarray) -> tuple[float, float]:
