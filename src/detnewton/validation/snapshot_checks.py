@@ -660,6 +660,8 @@ class _WindowValidator:
             losses = self._comparison
             peers = [observations[age].predict_statistics(losses.served_optimism / losses.entropy if losses else 1.0)]
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
+        if self._settings.offset is None and (accepted := self._baseline.traffic):
+            traffic = observations[age].predict_end_of_sampling(accepted[-1], min_click_ratio) + traffic
         newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
         newer_snapshots = set(self._review.snapshots[:age])
         return observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)

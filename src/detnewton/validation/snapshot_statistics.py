@@ -124,6 +124,23 @@ class Observation:
             information = level, level
         return SnapshotStatistics("", (rate, rate), {}, {}, information)
 
+    def predict_end_of_sampling(self, latest: SnapshotStatistics, min_click_ratio: float) -> list[SnapshotStatistics]:
+        """Return the click rates that `latest` had before sampling, if its offset may have corrected for that.
+
+        These rows have no offset. Their rate must be near that one, so that dropping another kind excuses little.
+        """
+        if latest.offset is None or latest.offset.mean <= 0:
+            return []
+        sampling_rate = math.exp(-latest.offset.mean)
+
+        def convert_bounds(bounds: Bounds) -> Bounds:
+            return remove_sampling(bounds[0], sampling_rate), remove_sampling(bounds[1], sampling_rate)
+
+        bounds = convert_bounds(latest.click_rate)
+        site_bounds = {site: convert_bounds(item) for site, item in latest.site_click_rates.items()}
+        is_near = min_click_ratio * self._bound_click_rate(self.totals.overall)[0] < bounds[1]
+        return [SnapshotStatistics("", bounds, site_bounds, {}, None)] if is_near else []
+
     def list_failed_checks(
         self,
         accepted: Sequence[SnapshotStatistics],
