@@ -11,7 +11,8 @@ With 2.5, it is 0.1% higher than before and 0.5% to 0.8% lower than with that re
 
 **Failed attempt.** Taking weights with fractional clicks for no counts restores the treatment of release 0.5.0. That release rejected 14 of 14 such healthy hours with 40 categories, so the change was dropped.
 
-**Test.** `test_default_id_l2_counts_the_impressions_of_a_multiplied_sample` and `test_only_multiplied_counts_have_an_impression_weight_above_one` in `tests/validation/test_aggregated_rows.py`.
+**Test.** `test_default_id_l2_counts_the_impressions_of_a_multiplied_sample` and `test_only_multiplied_counts_have_an_impression_weight_above_one` in `tests/validation/test_aggregated_rows.py`,
+and `test_default_id_l2_ignores_a_fractional_factor_of_the_impression_counts` in `tests/ids/test_known_issues.py`.
 
 **Cost.** A split's summary gains a number, which earlier releases ignore. Loading takes another pass over click rates. The time was not measured.
 

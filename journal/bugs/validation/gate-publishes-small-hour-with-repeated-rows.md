@@ -60,4 +60,13 @@ The healthy hours have labels that categories or items nearly determine, often w
 | And every group of equal clicks counts | 29 | 0 | 25 | 65 | 39 |
 | And every group of equal rows, each model by its own factor | 65 | 0 | 25 | 65 | 55 |
 
-Only the second row raises neither error, and it is not built. Margins differ between blocks by rounding, so it needs a hash of each sampled row and a sketch of both classes in every response.
+Only the second row raised neither error there, so it was then built. Each response had a sketch of the 4,096 groups with the lowest hashes of both models' margins, rounded to 2⁻¹⁴.
+It was measured on 240 new pairs of hours in 4 to 20 splits, and reverted. The table counts rejections.
+
+| Hours | Count | Before | With the sketch |
+| --- | --- | --- | --- |
+| Small, with each copy in another split | 40 | 1 | 40 |
+| Healthy, whose [categories begin to determine the label](deterministic-categories-look-like-duplicates.md) | 40 | 8 | 40 |
+| Other healthy ones: with copies, or of categories | 151 | 17 | 17 |
+
+Small splits had hidden the healthy hours' equal rows too. The sketch also added up to 196 kB to every response.
