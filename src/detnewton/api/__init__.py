@@ -97,6 +97,10 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     logical_time: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
     """The snapshot's Unix time or counter, if its name does not state it."""
 
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self.validate_condition()
+
 
 class RetrainCreated(msgspec.Struct, frozen=True):
     id: str

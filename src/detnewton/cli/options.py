@@ -11,7 +11,7 @@ import msgspec
 
 from detnewton.config.worker import parse_byte_count
 from detnewton.errors import InputError
-from detnewton.formats.settings import DEFAULT_MAX_IDS, Curvature, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MAX_IDS, Curvature, DataSettings, TrainingSettings
 from detnewton.readers.names import parse_file_name
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
@@ -255,8 +255,11 @@ def get_given_options(arguments: argparse.Namespace, settings_type: type[msgspec
 
 def build_settings(arguments: argparse.Namespace, settings_type: type[Settings]) -> Settings:
     try:
-        return msgspec.convert(get_given_options(arguments, settings_type), settings_type)
-    except msgspec.ValidationError as error:
+        settings = msgspec.convert(get_given_options(arguments, settings_type), settings_type)
+        if isinstance(settings, DataSettings):
+            settings.validate_condition()
+        return settings
+    except (ValueError, msgspec.ValidationError) as error:
         problem, _, field = str(error).partition(" - at `$.")
         name = field.rstrip("`")
         subject = f"--{name.replace('_', '-')} {getattr(arguments, name, '')}" if name else "options"

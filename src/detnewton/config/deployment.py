@@ -56,6 +56,7 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         if self.format_version != FORMAT_VERSION:
             raise ValueError(f"format_version is {self.format_version}; this release reads {FORMAT_VERSION}")
         self.get_consensus_config()
+        self.training.validate_condition()
         _require_distinct("coordinator urls", self.get_replica_urls())
         _require_distinct("relay names", [relay.name for relay in self.relays])
         _require_distinct("snapshots.shards", list(self.snapshots.shards))
@@ -68,7 +69,7 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             raise ValueError(f"models.{DEFAULT_MODEL} is not allowed: [training] and [schedule] configure that model")
         for name, model in self.models.items():
             try:
-                self.get_training(name)
+                self.get_training(name).validate_condition()
                 self.snapshots.validate_schedule(model.schedule)
             except (ValueError, msgspec.ValidationError) as error:
                 raise ValueError(f"models.{name}: {error}") from error

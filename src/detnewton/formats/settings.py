@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
+from detnewton.errors import InputError
 from detnewton.model.cell_text import fold_name
 from detnewton.row_filter.parser import parse_filter
 from detnewton.row_filter.tree import RowFilter
@@ -94,9 +95,8 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
     """A condition in SQL's syntax. A row for which it is not true has no effect."""
 
     def __post_init__(self) -> None:
+        """It also runs for stored values, so it must accept those of every release. See `validate_condition`."""
         super().__post_init__()
-        if self.where is not UNSET:
-            parse_filter(self.where)
         for pair in self.cross or ():
             names = list(map(fold_name, pair.split(":")))
             if len(names) != 2 or not all(names) or names[0] == names[1]:
@@ -104,9 +104,17 @@ class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=
             if fold_name(self.label) in names:
                 raise ValueError(f"cross {pair!r} must not use the label")
 
+    def validate_condition(self) -> None:
+        """Raise `ValueError` if `where` is invalid. Call it for new input: a stored one may be of another release."""
+        if self.where is not UNSET:
+            parse_filter(self.where)
+
     @property
     def row_filter(self) -> RowFilter | None:
-        return None if self.where is UNSET else parse_filter(self.where)
+        try:
+            return None if self.where is UNSET else parse_filter(self.where)
+        except ValueError as error:
+            raise InputError(str(error)) from None
 
     def describe_selection(self) -> str:
         """Return the clause that restricts a message about the rows to the selected ones."""

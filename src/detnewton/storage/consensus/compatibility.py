@@ -18,6 +18,8 @@ A release that changes a peer message or a stored format increments this, and ke
 """
 ID_TYPES_CLUSTER_VERSION = 2
 """From this one on, a model may have format version 6."""
+REQUESTS_CLUSTER_VERSION = 2
+"""From this one on, a stored request may have any `where` and `initial_model` that this release reads."""
 
 COMPATIBILITY_NUMBER = 8
 """Constant since release 0.5.0: increment `CLUSTER_VERSION` instead. Release 0.1.0 has 1."""

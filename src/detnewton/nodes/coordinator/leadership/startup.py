@@ -5,10 +5,11 @@ import time
 from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.control.commands import RestoreCluster
+from detnewton.control.commands import FailAttempt, RestoreCluster
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.state import ClusterState
 from detnewton.control.transitions import apply_command
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.legacy.importer import delete_legacy_keys, import_state
 from detnewton.legacy.release_0_5 import upgrade_state
 from detnewton.nodes.coordinator.reporting.retrain_lookup import read_trained_version
@@ -30,7 +31,19 @@ async def load_state(
         entries = (log.get_channel(Channel.PUBLISHED, name) for name in (head.models if head else ()))
         published = {entry.version: await read_trained_version(log, entry) for entry in entries if entry}
         state = apply_command(state, RestoreCluster(log.cluster_id, published), config, time.time())
+    state = _fail_invalid_retrains(state, config)
     if state is not stored:
         await log.save_documents(encode_changes(stored, state), fence)
         await delete_legacy_keys(store, fence)
+    return state
+
+
+def _fail_invalid_retrains(state: ClusterState, config: DeploymentConfig) -> ClusterState:
+    """Another release may have accepted a `where` that this one refuses."""
+    for retrain in state.list_unfinished():
+        try:
+            retrain.request.settings.validate_condition()
+        except ValueError as error:
+            outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
+            state = apply_command(state, FailAttempt(retrain.id, retrain.attempt.number, outcome), config, time.time())
     return state

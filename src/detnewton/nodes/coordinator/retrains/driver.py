@@ -13,10 +13,12 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.datasets.fingerprint_cache import FingerprintCache, FingerprintRequest
+from detnewton.errors import InputError, format_names
 from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
+from detnewton.legacy.mixed_releases import describe_settings_conflict
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
@@ -86,6 +88,8 @@ class MachineDriver:
         self._machine_lock = asyncio.Lock()
         self._suspended_sites: tuple[str, ...] = ()
         """Their workers take no part."""
+        self._release_conflict: str | None = None
+        """Why a node of release 0.5.0 cannot read the assignment."""
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
         self._unhashed_files: list[tuple[str, FileEntry]] = []
@@ -105,8 +109,11 @@ class MachineDriver:
 
     def connect_worker(self, identity: WorkerIdentity) -> None:
         """`run` raises `IdentityChangedError` if the machine knows `identity.name` with another identity."""
+        release_error = self._find_release_error()
 
         def add_member(members: Members, now: float) -> None:
+            if release_error:
+                raise release_error
             known = members.workers.get(identity.name)
             new_fields = identity.site, identity.shard, identity.is_designated
             if known and (old_fields := (known.site, known.shard, known.is_designated)) != new_fields:
@@ -118,6 +125,16 @@ class MachineDriver:
                 members.connect_worker(identity, now)
 
         self.add_event(add_member)
+
+    def _find_release_error(self) -> InputError | None:
+        """A node that cannot decode an assignment closes its connection, and so takes part in no retrain."""
+        workers = self._hub.get_workers() if self._release_conflict else []
+        if names := sorted(worker.identity.name for worker in workers if worker.has_old_release):
+            return InputError(
+                f"the workers {format_names(names)} or their relays run release 0.5.0, which "
+                f"{self._release_conflict}, or first upgrade or stop them"
+            )
+        return None
 
     def take_decision(self) -> CloseRound | Finish | None:
         decision, self._decision = self._decision, None
@@ -162,6 +179,9 @@ class MachineDriver:
             start = dataclasses.replace(start, window=replace(start.window, supports_id_types=False))
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
+        self._release_conflict = describe_settings_conflict(start.spec.settings)
+        if release_error := self._find_release_error():
+            raise release_error
         self._suspended_sites = start.spec.suspended_sites
         for worker in self._hub.get_workers():
             if worker.identity.site not in self._suspended_sites:

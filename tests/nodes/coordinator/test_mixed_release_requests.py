@@ -1,0 +1,94 @@
+"""A leader neither stores nor sends a request that a node of release 0.5.0 cannot decode."""
+
+from unittest.mock import Mock, patch
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
+from detnewton.control.errors import ApiError
+from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
+from detnewton.model.id_types import IdType
+from detnewton.nodes.coordinator.leadership import operations
+from detnewton.nodes.transport.frames import WorkerJoined
+from detnewton.training.retrain.messages import WorkerIdentity
+from testing.waiting import wait_until_async
+from tests.nodes.coordinator.idle_leader import build_request, run_idle_leader, run_replica, submit_snapshot
+from tests.storage.replicas import build_commit
+
+NEW_CONDITION, COMMON_CONDITION = "zip = TEXT '007'", "zip = '007'"
+
+
+def connect_worker(replica, name, is_old):
+    join = WorkerJoined("token", name, "site", "process", age_seconds=None if is_old else 1.0)
+    assert replica.leader.hub._registry.add_worker(Mock(is_relay=False), WorkerIdentity(name, "site"), join)
+
+
+def build_id_model(id_type):
+    model = build_commit(1).model
+    columns, field = tuple(map(InputColumn, model.feature_names)), IdField("ad", (IdColumn("ad", id_type=id_type),))
+    return replace(model, encoding=Encoding(columns=columns, id_fields=(field,)), format_version=2)
+
+
+@pytest.mark.parametrize(("where", "id_type"), [(NEW_CONDITION, IdType.TEXT), (COMMON_CONDITION, IdType.UUID)])
+async def test_request_is_refused_until_every_replica_is_upgraded(deployment, where, id_type):
+    async with run_idle_leader(deployment.config) as term:
+        model = build_id_model(id_type)
+        command = SubmitRetrain(replace(build_request(term.state, "hour-1", where=where), initial_model=model), "")
+        with patch.object(term.log, "get_cluster_version", return_value=1):
+            with pytest.raises(ApiError, match=r"may run release 0\.5\.0.* first upgrade"):
+                await operations.submit_retrain(term, command)
+            assert not term.state.retrains
+            await submit_snapshot(term, deployment, "hour-1", model="other", where=COMMON_CONDITION)
+        assert await operations.submit_retrain(term, command) in term.state.retrains
+
+
+async def test_schedule_waits_until_every_replica_is_upgraded(deployment):
+    deployment.write_snapshot("hour-1")
+    async with run_replica(replace(deployment.config, training=TrainingSettings(where=NEW_CONDITION))) as replica:
+        leader, term = replica.leader, replica.leader.term
+        with patch.object(term.log, "get_cluster_version", return_value=1):
+            await term.execute_command(SetSchedule(DEFAULT_MODEL, ScheduleSettings(enabled=True, interval_seconds=1)))
+            await wait_until_async(lambda: "0.5.0" in str(leader.get_live_state(False).schedule_problems))
+            assert not term.state.retrains
+        await wait_until_async(lambda: term.state.retrains)
+
+
+@pytest.mark.parametrize("connects_later", [False, True])
+async def test_old_worker_fails_only_the_retrain_that_it_cannot_decode(deployment, connects_later):
+    deployment.write_snapshot("hour-1")
+    async with run_replica(deployment.config) as replica:
+        hub, term = replica.leader.hub, replica.leader.term
+        with patch.object(hub, "set_assignment", wraps=hub.set_assignment) as set_assignment:
+
+            def list_assigned_ids():
+                return [call.args[0].retrain_id for call in set_assignment.call_args_list if call.args[0]]
+
+            if not connects_later:
+                connect_worker(replica, "old", is_old=True)
+            common_id = await submit_snapshot(term, deployment, "hour-1", where="label >= '0'")
+            new_id = await submit_snapshot(term, deployment, "hour-1", model="new", where="label >= TEXT '0'")
+            if connects_later:
+                await wait_until_async(lambda: new_id in list_assigned_ids())
+                connect_worker(replica, "old", is_old=True)
+            await wait_until_async(lambda: term.state.retrains[new_id].is_finished and common_id in list_assigned_ids())
+            assert "['old'] or their relays run release 0.5.0" in term.state.retrains[new_id].attempt.reason
+            assert (new_id in list_assigned_ids()) == connects_later
+            assert not term.state.retrains[common_id].is_finished
+
+
+@pytest.mark.parametrize(("where", "is_old"), [(NEW_CONDITION, True), (NEW_CONDITION, False), (COMMON_CONDITION, True)])
+async def test_preload_is_sent_only_if_every_worker_can_decode_it(deployment, where, is_old):
+    async with run_replica(replace(deployment.config, training=TrainingSettings(where=where))) as replica:
+        hub, term = replica.leader.hub, replica.leader.term
+        await term.execute_command(PreloadSnapshot("hour-1"))
+        await wait_until_async(lambda: hub._preload)
+        connect_worker(replica, "worker", is_old)
+        is_expected = (where, is_old) != (NEW_CONDITION, True)
+        assert bool(hub._preload) == is_expected
+        with patch.object(hub, "set_preload") as set_preload:
+            await term.execute_command(PreloadSnapshot("hour-2"))
+            await wait_until_async(lambda: set_preload.called)
+            assert bool(set_preload.call_args.args[0]) == is_expected
