@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from urllib.parse import urlsplit
 
 _READ_BYTES = 16 << 10
+_WRITE_INTERVAL_SECONDS = 0.02
 
 
 class TcpProxy:
@@ -73,7 +76,18 @@ class TcpProxy:
             while data := await reader.read(_READ_BYTES):
                 await is_forwarding.wait()
                 if self._bytes_per_second:
-                    await asyncio.sleep(len(data) / self._bytes_per_second)
-                writer.write(data)
+                    await self._write_throttled(writer, data)
+                else:
+                    writer.write(data)
                 await writer.drain()
             await is_forwarding.wait()
+
+    async def _write_throttled(self, writer, data):
+        """A TLS record is longer than `_READ_BYTES`, so writing whole reads would double the first record's latency."""
+        start_time, write_bytes = time.monotonic(), math.ceil(self._bytes_per_second * _WRITE_INTERVAL_SECONDS)
+        for start in range(0, len(data), write_bytes):
+            stop = min(start + write_bytes, len(data))
+            await asyncio.sleep(start_time + stop / self._bytes_per_second - time.monotonic())
+            if writer.is_closing():  # uvloop raises RuntimeError for a write to a closed transport.
+                return
+            writer.write(data[start:stop])
