@@ -1,6 +1,7 @@
 """Fixtures available to every test."""
 
 import contextlib
+import gc
 import os
 from pathlib import Path
 
@@ -46,6 +47,12 @@ def start_cluster(tmp_path):
             )
 
         yield start_cluster
+
+
+def pytest_collection_finish():
+    """A full garbage collection of all test modules and items would pause a test's threads for about 0.4 s."""
+    gc.collect()
+    gc.freeze()
 
 
 def pytest_asyncio_loop_factories():
