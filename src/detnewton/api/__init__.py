@@ -97,6 +97,10 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     logical_time: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
     """The snapshot's Unix time or counter, if its name does not state it."""
 
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self.validate_condition()
+
 
 class RetrainCreated(msgspec.Struct, frozen=True):
     id: str
@@ -433,6 +437,8 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
     sequence_number: int = 0
     """Of the last commit, with or without a version, that this replica has stored."""
+    root_digest: str | None = None
+    """Identifies the versions and the control state as of that commit."""
     cluster_id: str | None = None
     """Changed by a restore. None while the replica has stored no commit."""
     cluster_version: int | None = None

@@ -18,7 +18,7 @@ import xxhash
 
 from detnewton.datasets.fingerprint import read_missing_pages
 from detnewton.datasets.listing import measure_split
-from detnewton.datasets.partitions import is_partition_field
+from detnewton.datasets.partitions import is_added_field
 from detnewton.datasets.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError, format_names
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
@@ -49,7 +49,7 @@ from detnewton.readers.columns import (
 )
 from detnewton.readers.encoded_columns import encode_span
 from detnewton.readers.errors import translate_read_errors
-from detnewton.readers.id_columns import count_list_entries, list_stored_id_columns
+from detnewton.readers.id_columns import count_list_entries, find_uncovered_id_columns, list_stored_id_columns
 from detnewton.readers.names import FileFormat, get_codec
 from detnewton.readers.parquet.byte_ranges import measure_footer, read_tail
 from detnewton.readers.parquet.pages import measure_chunks
@@ -58,7 +58,7 @@ from detnewton.readers.row_ranges import read_split_spans, slice_span
 from detnewton.readers.stores.direct_io import bypass_page_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES
 from detnewton.readers.table_file import MAX_SPAN_BYTES, SPAN_BYTES
-from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table
+from detnewton.readers.tables import TableFile, is_empty_file, open_stored_table, open_table, prefetch_footer
 from detnewton.row_filter.tree import list_filter_columns
 
 PARSER_SHARE = 0.25
@@ -350,10 +350,7 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> FileColumns:
         unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
         has_rows = is_large or any(table.read_spans(list(match_columns(table, names[:1]))))
         id_columns = list_stored_id_columns(table, divide_columns(names, settings)[1])
-        keys = dict(file.metadata.partition_values) if file.metadata else None
-        predates_filter = keys is not None and any(
-            is_partition_field(item) and item.name not in keys for item in table.schema
-        )
+        predates_filter = any(map(is_added_field, table.schema))
         return FileColumns(names, has_rows, unselected_names, unmatched_patterns, id_columns, predates_filter)
 
 
@@ -549,7 +546,7 @@ class SplitReader:
         roles = ChunkRoles(chunk)
         if id_fields := self.encoding and self.encoding.id_fields:
             thread_count = 1 if self.has_large_pages else thread_count
-            roles.id_blocks, roles.id_hashes = load_id_blocks(
+            roles.id_blocks, roles.id_hashes, roles.uncovered_id_columns = load_id_blocks(
                 chunk, id_fields, self.source.snapshot, self._dictionaries, thread_count, report_progress
             )
         return roles
@@ -575,7 +572,7 @@ def _fetch_schema(file: DataFile) -> DataFile:
     """Return an equivalent file whose schema can be read without a request."""
     with translate_read_errors(f"file {file.path}"):
         has_footer = file.is_splittable and not file.is_local
-        return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()
+        return prefetch_footer(file) if has_footer else file.buffer_ends()
 
 
 class Schema:
@@ -677,6 +674,8 @@ def _plan_columns(
         table.resolve_name(item.name) for field in id_fields for item in field.columns if item.name in id_names
     ]
     encoded_features = encoding.list_features() if encoding else []
+    own_id_columns = (column for column in id_columns if column.name in id_names and column.name not in features)
+    uncovered_id_columns = find_uncovered_id_columns(table, own_id_columns)
     return ColumnPlan(
         feature_names=feature_names,
         input_names=[*inputs | match_columns(table, list(filter(segment_names.get, segment_names))), *field_names],
@@ -694,9 +693,10 @@ def _plan_columns(
         },
         allows_missing=settings.missing is not None,
         id_names=id_names,
+        uncovered_id_columns=uncovered_id_columns,
         flat_id_names={
             name: stored_name
-            for name in id_names
+            for name in id_names - {column.name for column in uncovered_id_columns}
             if is_flat_id_type(types.get(stored_name := table.resolve_name(name)))
         },
         list_names=tuple(name for name in field_names if name not in types or pa.types.is_nested(types[name])),

@@ -12,8 +12,10 @@ import pytest
 from deltalake import write_deltalake
 from msgspec import UNSET
 from pyiceberg.catalog import load_catalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.transforms import BucketTransform, DayTransform, IdentityTransform
-from pyiceberg.types import DoubleType, StringType
+from pyiceberg.typedef import Record
+from pyiceberg.types import DoubleType, LongType, StringType
 
 from detnewton.datasets.table_logs.roots import find_current_files, open_table_log
 from detnewton.errors import InputError
@@ -40,10 +42,10 @@ def create_keyed_rows(values, seed=0):
     return rows.append_column("key", pa.array(values).take(np.arange(len(rows)) % len(values)))
 
 
-def write_iceberg_table(directory, rows, *partition_field):
+def write_iceberg_table(directory, rows, *partition_field, format_version=2):
     catalog = load_catalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
     catalog.create_namespace("ads")
-    table = catalog.create_table("ads.clicks", rows.schema)
+    table = catalog.create_table("ads.clicks", rows.schema, properties={"format-version": format_version})
     table.update_spec().add_field("key", *partition_field).commit()
     table.append(rows)
     return table
@@ -120,6 +122,16 @@ def test_where_reads_an_added_column_as_null_in_earlier_files(tmp_path):
         count_rows(tmp_path, "other IS NULL")
 
 
+@pytest.mark.parametrize("setting", ["features", "categorical", "ids"])
+def test_pattern_selects_an_added_column_of_where(tmp_path, setting):
+    write_deltalake(tmp_path, create_keyed_rows([1]).drop_columns("key"))
+    write_deltalake(tmp_path, rows := create_keyed_rows([1, 2]), mode="append", schema_mode="merge")
+    settings = {"missing": "indicator", "where": "key IS NULL OR key <> 3"}
+    actual, expected = (train_model(tmp_path, **settings, **{setting: (name,)}) for name in ("ke*", "key"))
+    assert actual.row_count == 900
+    np.testing.assert_allclose(actual.predict_proba(rows), expected.predict_proba(rows), atol=1e-3)
+
+
 def test_kept_struct_has_the_current_fields(tmp_path):
     devices = [{"width": 1, "height": 2, "address": "a", "os": {"name": "b"}}, None]
     rows = create_keyed_rows([1]).append_column("device", [devices * 150])
@@ -189,6 +201,62 @@ def test_iceberg_key_that_changed_its_transform_has_only_the_new_values(tmp_path
     assert count_rows(table.metadata_location) == 12000
 
 
+@pytest.mark.parametrize(
+    ("values", "transform", "value"), [(TIMES, DayTransform(), "2027-03-02"), ([1, 2, 3], IdentityTransform(), 2)]
+)
+def test_renamed_iceberg_partition_field_selects_earlier_and_later_files(tmp_path, values, transform, value):
+    table = write_iceberg_table(tmp_path, create_keyed_rows(values), transform, "before")
+    table.update_spec().rename_field("before", "after").commit()
+    table.append(create_keyed_rows(values))
+    assert count_rows(f"{table.metadata_location}/after={value}") == 600
+    assert count_rows(table.metadata_location, f"after = {value!r}") == 600
+
+
+@pytest.mark.parametrize(("format_version", "name"), [(2, "market"), (1, "key")], ids=["renamed", "field dropped"])
+def test_identity_column_has_its_partition_value_in_files_that_do_not_store_it(tmp_path, format_version, name):
+    """A table that was migrated from Hive has such files. Format 1 replaces a dropped field by a void one."""
+    rows = create_keyed_rows(["de", "fr"])
+    table = write_iceberg_table(tmp_path, rows, IdentityTransform(), "key", format_version=format_version)
+    pq.write_table(create_keyed_rows(["de"]).drop_columns("key"), path := tmp_path / "migrated.parquet")
+    with table.transaction() as transaction:
+        transaction.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with transaction.update_snapshot().fast_append() as update:
+            file = DataFile.from_args(
+                content=DataFileContent.DATA,
+                file_path=f"file://{path}",
+                file_format=FileFormat.PARQUET,
+                partition=Record("de"),
+                record_count=300,
+                file_size_in_bytes=path.stat().st_size,
+            )
+            file.spec_id = table.spec().spec_id
+            update.append_data_file(file)
+    update = (
+        table.update_spec().remove_field("key") if name == "key" else table.update_schema().rename_column("key", name)
+    )
+    update.commit()
+    assert count_rows(table.metadata_location, f"{name} = 'de'") == 600
+
+
+@pytest.mark.parametrize(("stored_type", "new_type", "value"), [("i4", LongType(), 2**40), ("f4", DoubleType(), 0.1)])
+@pytest.mark.parametrize("is_promoted_file_first", [False, True])
+def test_predict_keeps_a_promoted_column(tmp_path, stored_type, new_type, value, is_promoted_file_first):
+    rows = create_keyed_rows([int(is_promoted_file_first)]).append_column("f", [np.ones(300, stored_type)])
+    table = write_iceberg_table(tmp_path, rows, IdentityTransform(), "key")
+    table.update_schema().update_column("f", new_type).commit()
+    table.append(create_keyed_rows([int(not is_promoted_file_first)]).append_column("f", [np.full(300, value)]))
+    assert set(map(float, read_kept_cells(tmp_path, table.metadata_location, "f"))) == {1, value}
+
+
+def test_evaluation_by_an_added_column_has_a_null_segment(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows(["a"]).drop_columns("key"))
+    write_deltalake(tmp_path, create_keyed_rows(["a", "b"]), mode="append", schema_mode="merge")
+    segments = evaluate_files(MODEL, str(tmp_path), DataSettings(), ["key"]).segments
+    assert {segment.values["key"]: segment.row_count for segment in segments} == {None: 300, "a": 300, "b": 300}
+    with pytest.raises(InputError, match="'other' of --by is missing"):
+        evaluate_files(MODEL, str(tmp_path), DataSettings(), ["other"])
+
+
 def test_where_compares_a_promoted_float_as_a_double(tmp_path):
     table = write_iceberg_table(
         tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]), "identity"
@@ -204,17 +272,35 @@ def test_where_compares_a_promoted_float_as_a_double(tmp_path):
     assert sum(select_span(span, row_filter).is_selected.sum() for span in spans) == 600
 
 
-def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
-    write_deltalake(tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]))
-    assert count_rows(tmp_path, "f = 0.1") == 300
+def widen_last_column(tmp_path, old_type, new_type):
     actions = map(json.loads, (tmp_path / f"_delta_log/{0:020}.json").read_text().splitlines())
     (action,) = (action for action in actions if "metaData" in action)
     schema = json.loads(action["metaData"]["schemaString"])
-    changes = [{"fromType": "float", "toType": "double"}]
-    schema["fields"][-1] |= {"type": "double", "metadata": {"delta.typeChanges": changes}}
+    changes = [{"fromType": old_type, "toType": new_type}]
+    schema["fields"][-1] |= {"type": new_type, "metadata": {"delta.typeChanges": changes}}
     action["metaData"]["schemaString"] = json.dumps(schema)
     (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
+
+
+def test_where_compares_a_widened_delta_float_as_a_double(tmp_path):
+    write_deltalake(tmp_path, create_keyed_rows([1]).append_column("f", [np.full(300, 0.1, "f4")]))
+    assert count_rows(tmp_path, "f = 0.1") == 300
+    widen_last_column(tmp_path, "float", "double")
     assert count_rows(tmp_path, "f > 0.1") == 300
+
+
+@pytest.mark.parametrize("role", ["categorical", "ids"])
+def test_widened_delta_decimal_has_one_identity_in_all_files(tmp_path, role):
+    old_rows, new_rows = (
+        create_keyed_rows(pa.array([Decimal("0.5"), Decimal("1.5")], pa.decimal128(6, scale)), scale)
+        for scale in (1, 2)
+    )
+    write_deltalake(tmp_path / "widened", old_rows)
+    widen_last_column(tmp_path / "widened", "decimal(6,1)", "decimal(6,2)")
+    write_deltalake(tmp_path / "widened", new_rows, mode="append")
+    write_deltalake(tmp_path / "rewritten", pa.concat_tables([old_rows.cast(new_rows.schema), new_rows]))
+    actual, expected = (train_model(tmp_path / name, **{role: ("key",)}) for name in ("widened", "rewritten"))
+    np.testing.assert_allclose(actual.predict_proba(new_rows), expected.predict_proba(new_rows), atol=1e-3)
 
 
 def test_mapping_of_a_column_without_a_promotion_has_four_fields():

@@ -10,6 +10,7 @@ from detnewton.control.commands import SetSiteSuspension
 from detnewton.control.draft import StateDraft
 from detnewton.formats.file_summaries import MAX_KEY_COUNT
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import TrainingSettings
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain
 from testing.shards import build_columns, write_columns
@@ -20,10 +21,11 @@ SITES = "east", "west"
 
 
 class Pipeline:
-    def __init__(self, directory, pattern="hour=%H"):
+    def __init__(self, directory, pattern="hour=%H", **snapshot_settings):
         self.directory, self.times, self.pattern = directory, itertools.count(1), pattern
         roots = {site: str(directory / site) for site in SITES}
-        self.leader = SimulatedLeader(Case("site_roots", "marker", "_SUCCESS", pattern, False), {"site_roots": roots})
+        case = Case("site_roots", "marker", "_SUCCESS", pattern, False)
+        self.leader = SimulatedLeader(case, {"site_roots": roots, **snapshot_settings})
 
     def write_files(self, hour, indices=(0,), sites=SITES, time=None, markers=("_SUCCESS",)):
         for site in sites:
@@ -214,7 +216,15 @@ async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_time
 
 @pytest.mark.parametrize(
     "markers",
-    [(), pytest.param(("_SUCCESS",), marks=expect_known_issue("a marker is compared even if it is optional"))],
+    [
+        (),
+        pytest.param(
+            ("_SUCCESS",),
+            marks=expect_known_issue(
+                "in its second cycle, a writer that rewrites its marker last gives the same listing"
+            ),
+        ),
+    ],
 )
 def test_unchanged_optional_marker_does_not_block_latest(start_cluster, tmp_path, markers):
     write_columns(path := tmp_path / "data/latest/part.parquet", build_columns(seed=0))
@@ -237,3 +247,71 @@ async def test_marker_of_a_cycle_without_a_retrain_completes_no_new_file(pipelin
     assert await pipeline.request_hour(53) == []
     pipeline.write_files(53, indices=[1], time=compute_unix_time(54))
     assert await pipeline.leader.publish_windows()
+
+
+async def start_retrain(pipeline, hour, write_hour):
+    pipeline.leader.now = compute_unix_time(write_hour)
+    pipeline.write_files(hour, time=compute_unix_time(write_hour))
+    await pipeline.leader.submit_request(format_name(pipeline.pattern, hour), hour)
+    assert pipeline.leader.state.list_running()
+
+
+@pytest.mark.parametrize("sites", [SITES, ["west"]])
+async def test_unfinished_retrain_leaves_the_next_periods_files_to_their_time(pipeline, sites):
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(30)
+    pipeline.write_files(29, sites=sites, time=compute_unix_time(30))
+    assert await pipeline.leader.publish_windows() == []
+    assert "after its name's next period began" in pipeline.leader.state.list_unfinished()[0].attempt.reason
+    pipeline.write_files(29, time=compute_unix_time(30))
+    assert await pipeline.request_hour(29) == [5]
+
+
+@pytest.mark.parametrize(("write_hour", "rewrite_hour"), [(6, 28), (200, 201)], ids=["same_cycle", "replay"])
+async def test_unfinished_retrain_takes_a_correction(pipeline, write_hour, rewrite_hour):
+    await start_retrain(pipeline, 5, write_hour)
+    pipeline.leader.now = compute_unix_time(rewrite_hour)
+    pipeline.write_files(5, time=compute_unix_time(rewrite_hour))
+    assert await pipeline.leader.publish_windows()
+
+
+async def test_request_declares_a_late_rewrite_a_correction(pipeline):
+    await start_retrain(pipeline, 5, 6)
+    pipeline.leader.now = compute_unix_time(31)
+    pipeline.write_files(5, time=compute_unix_time(30))
+    assert await pipeline.leader.publish_windows() == []
+    assert await pipeline.request_hour(5) == [5]
+
+
+@pytest.mark.parametrize(("rewrite_hour", "expected"), [(20, [5, 4, 6]), (31, [5, 4])])
+async def test_window_skips_a_snapshot_that_was_rewritten_in_its_next_period(pipeline, rewrite_hour, expected):
+    await start_retrain(pipeline, 6, 7)
+    assert await pipeline.leader.publish_windows()
+    pipeline.leader.now = compute_unix_time(32)
+    for hour, write_hour in (6, rewrite_hour), (28, 29), (29, 31.5):
+        pipeline.write_files(hour, time=compute_unix_time(write_hour))
+    pipeline.leader.config = replace(pipeline.leader.config, training=TrainingSettings(window=24))
+    await pipeline.leader.submit_request("hour=05", 29)
+    listing = await pipeline.leader.lister.list_files(
+        pipeline.leader.state, pipeline.leader.state.list_running()[0].request, trusts_cache=False
+    )
+    assert [int(snapshot.catalog.snapshot[-2:]) for snapshot in listing.snapshots] == expected
+
+
+@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
+@pytest.mark.parametrize("requires_marker", [False, True])
+async def test_optional_marker_that_predates_an_accepted_cycle_blocks_no_later_one(tmp_path, pattern, requires_marker):
+    pipeline = Pipeline(tmp_path, pattern, require_marker=requires_marker)
+    leader = pipeline.leader
+
+    async def write_cycle(hour, markers=(), **options):
+        leader.now = compute_unix_time(hour + 1)
+        pipeline.write_files(hour, time=leader.now, markers=markers)
+        await leader.submit_request(format_name(pattern, hour), hour, **options)
+        return bool(await leader.publish_windows())
+
+    assert await write_cycle(5, ["_SUCCESS"]) and not await write_cycle(29)
+    assert await write_cycle(29, allows_older=True)
+    assert [await write_cycle(hour) for hour in (53, 77)] == [not requires_marker] * 2
+    assert not await pipeline.is_published(101)
+    assert await write_cycle(125, ["_SUCCESS"]) and not await write_cycle(149)
