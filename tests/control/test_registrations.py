@@ -9,6 +9,7 @@ from detnewton.control import registrations
 from detnewton.control.commands import CancelRetrain, DeleteModel, RegisterShards, RestoreCluster, SubmitRetrain
 from detnewton.control.documents import StateDecoder, encode_changes
 from detnewton.control.draft import StateDraft
+from detnewton.control.order import parse_snapshot
 from detnewton.control.registrations import MAX_SNAPSHOT_COUNT, build_context, find_registrations
 from detnewton.control.requests import build_retrain
 from detnewton.control.state import (
@@ -170,3 +171,13 @@ def test_least_recently_written_registrations_expire(monkeypatch):
     assert state.registrations.keys() == set(names[1:])
     monkeypatch.setattr(registrations, "MAX_FILE_COUNT", 10)
     assert register_files(state, names[1], 9).registrations.keys() == {names[1], names[-1]}
+
+
+@pytest.mark.parametrize(("pattern", "expected"), [("day/hour-%H", {"listing"}), ("day/hour-%N", set())])
+def test_restore_keeps_the_cycle_of_a_recurring_name_of_release_0_5(pattern, expected):
+    time = parse_snapshot(pattern, TODAY.name).time or TODAY.time
+    value = SnapshotRegistration(TODAY.name, "catalog", {"s": ShardRegistration("s", "listing", {"s/0": "1:a"})})
+    stored = {TODAY.name: StoredRegistration(value, time, 1)}
+    state = ClusterState(models={"default": ModelRecord(pattern=pattern)}, registrations=stored)
+    state = apply_command(state, RestoreCluster("other", {}), CONFIG, 0.0)
+    assert get_other_cycle_keys(state, TOMORROW) == expected and bool(state.registrations) == bool(expected)

@@ -214,8 +214,15 @@ def _find_overlaps(record: SnapshotRecord, summaries: Mapping[str, FileSummary])
     return {
         site: other
         for site, other in record.file_summaries.items()
-        if site in summaries and (other.may_share_file(summaries[site]) or other.has_same_marker(summaries[site]))
+        if site in summaries and (other.may_share_file(summaries[site]) or _may_share_marker(other, summaries[site]))
     }
+
+
+def _may_share_marker(recorded: FileSummary, listed: FileSummary) -> bool:
+    """A summary that was derived from the state of release 0.5.0 has only an upper bound on its marker's time."""
+    if recorded.marker_key is None and not listed.is_marker_optional:
+        return is_written_before(listed.marker_time_ns, recorded.marker_time_ns / 1e9)
+    return recorded.has_same_marker(listed)
 
 
 def _list_earlier_sites(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> list[str]:

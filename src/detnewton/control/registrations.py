@@ -80,8 +80,14 @@ def release_untrained_files(draft: StateDraft, retrain: Retrain) -> None:
 
 def discard_registrations(draft: StateDraft) -> None:
     """Keep only which files belong to earlier times of a recurring name."""
-    stored = draft.state.registrations
-    draft.update_cluster(registrations={name: _keep_cycles(item) for name, item in stored.items() if item.cycles})
+    state, retained = draft.state, {}
+    patterns = {item.pattern for item in state.models.values()} | {x.request.pattern for x in state.retrains.values()}
+    for name, item in state.registrations.items():
+        snapshot = SnapshotId(item.value.snapshot, item.time)
+        is_recurring = name == snapshot.name and all(_is_recurring(snapshot, pattern) for pattern in patterns)
+        if cycles := _get_cycles(item, "") if is_recurring else item.cycles:
+            retained[name] = _keep_cycles(replace(item, cycles=cycles))
+    draft.update_cluster(registrations=retained)
 
 
 def discard_cycles(draft: StateDraft, model_name: str) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from detnewton.control.state import TrainingRequest
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator.inputs.snapshots import Snapshot, SnapshotInspector
 from detnewton.storage.log.version_log import VersionLog
 from detnewton.training.retrain.records import Checkpoint, decode_stored
@@ -39,6 +40,21 @@ async def read_stored_round(log: VersionLog, request: TrainingRequest) -> Stored
     return None
 
 
+def list_stored_files(stored: StoredRound, request: TrainingRequest) -> list[FileEntry]:
+    """Return the files of the round's newest snapshot, or none unless that is the snapshot of `request`."""
+    checkpoint, name = stored.checkpoint, request.snapshot.name
+    if checkpoint.snapshots[:1] != [name] or not checkpoint.table_digests:
+        return []
+    blob = stored.table_blobs[checkpoint.table_digests[0]]
+    return _list_files(SnapshotTable.decode_blob(name, blob, request.settings.weight is not None))
+
+
+def _list_files(table: SnapshotTable) -> list[FileEntry]:
+    splits = (record.split for record in table.records if record.split and record.split.part == 0)
+    files = (replace(file, fingerprint="") if file.fingerprint else file for split in splits for file in split.files)
+    return sorted(files, key=attrgetter("shard", "path"))
+
+
 def restore_snapshots(stored: StoredRound, inspector: SnapshotInspector, newest: str) -> dict[str, RestoredSnapshot]:
     """Return those other than `newest` whose stored files, with the present manifest, give the stored catalog key.
 
@@ -51,9 +67,7 @@ def restore_snapshots(stored: StoredRound, inspector: SnapshotInspector, newest:
             continue
         table = SnapshotTable.decode_blob(name, stored.table_blobs[digest], settings.weight is not None)
         if table.catalog_key:
-            splits = (record.split for record in table.records if record.split and record.split.part == 0)
-            files = (replace(file, fingerprint="") if file.fingerprint else file for s in splits for file in s.files)
-            inspector.assume_files(name, sorted(files, key=attrgetter("shard", "path")))
+            inspector.assume_files(name, _list_files(table))
             tables[name] = table
     for name, table in tables.items():
         with suppress(DetnewtonError):
