@@ -1,9 +1,13 @@
 """The recorded sampling rates that a window uses."""
 
+import contextlib
+
 import pytest
 
 from detnewton.control import commands, draft, outcomes
-from detnewton.control.snapshots import find_rate_conflicts
+from detnewton.control.documents import StateDecoder, encode_changes
+from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rate
+from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.legacy.release_0_5 import upgrade_state
 from tests.control.world import ROUND, World
@@ -158,3 +162,45 @@ def test_superseded_retrain_replaces_the_rate_of_the_previous_cycle():
     for hour in (10, 11):
         submit_rate(world, "default", hour, 0.5, pattern="hour-%H", time=3600 * (24 + hour))
     assert world.state.get_model("default").snapshots["hour-10"].sampling.rate == 0.5
+
+
+@pytest.mark.parametrize(("rate", "model", "expected"), [(1.0, "a", [0, 1]), (0.5, "b", [0, 1]), (1.0, "b", [])])
+def test_rates_outlast_repeated_deletions_of_their_model(rate, model, expected):
+    world = publish_rates(("a", 0, rate), ("a", 1, rate))
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    submit_rate(world, "a", 2, 0.1 if expected else rate)
+    world.finish()
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    assert StateDecoder().decode_state(encode_changes(None, world.state)) == world.state
+    assert list_skipped_hours(world, model) == expected
+
+
+def test_recreated_model_corrects_the_rates_of_the_deleted_one():
+    world = publish_rates(*(("a", hour, 1.0) for hour in range(6)))
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    assert list_skipped_hours(world, "a") == []
+
+
+@pytest.mark.parametrize("model", ["default", "challenger"])
+@pytest.mark.parametrize(("configured_rate", "last_rate"), [(0.1, 0.1), (1.0, None)])
+def test_backtest_takes_the_recorded_rate_or_that_of_both_neighbours(model, configured_rate, last_rate):
+    world = publish_rates(("default", 1, 0.5), ("default", 3, 0.5), ("default", 5, 0.1))
+
+    def select_rate(hour, **settings):
+        request = world.build_request(f"hour-{hour}", model, False, negative_sampling_rate=configured_rate, **settings)
+        with contextlib.suppress(InputError):
+            return select_backtest_rate(world.state, request, None)
+
+    assert list(map(select_rate, range(7))) == [0.5, 0.5, 0.5, 0.5, None, 0.1, last_rate]
+    assert select_rate(1, label="converted") == configured_rate
+
+
+@pytest.mark.parametrize(("model", "expected"), [("a", ["hour-0", "hour-1"]), ("b", [])])
+def test_recreated_model_keeps_the_rates_of_recurring_names(model, expected):
+    world = publish_rates()
+    for hour, rate in enumerate([1.0, 1.0, 0.1]):
+        submit_rate(world, "a", hour, rate, pattern="hour-%-H", time=3600 * hour)
+        world.finish()
+    world.apply(commands.DeleteModel("a", revision=world.state.revision))
+    request = world.build_request("hour-4", model, pattern="hour-%-H", time=3600 * 4, negative_sampling_rate=0.1)
+    assert list(find_rate_conflicts(world.state, request, {f"hour-{n}": 3600 * n for n in range(4)})) == expected

@@ -12,6 +12,7 @@ from detnewton.control.state import (
     ModelRecord,
     Retrain,
     SnapshotId,
+    SnapshotRecord,
     StoredRegistration,
     TrainingRequest,
 )
@@ -32,7 +33,10 @@ def encode_document(value: object) -> bytes:
 
 def _divide_state(state: ClusterState) -> dict[str, object]:
     return {
-        "cluster": replace(state, models={}, retrains={}, workers={}, registrations={}, aliases={}),
+        "cluster": replace(
+            state, models={}, retrains={}, workers={}, registrations={}, aliases={}, deleted_samplings={}
+        ),
+        **{f"samplings/{name}": item for name, item in state.deleted_samplings.items()},
         "workers": state.workers,
         "aliases": state.aliases,
         **{f"registrations/{name}": item for name, item in state.registrations.items()},
@@ -87,6 +91,9 @@ class StateDecoder:
             models={key: decode_document(f"models/{key}", ModelRecord) for key in list_keys("models/")},
             registrations={
                 key: decode_document(f"registrations/{key}", StoredRegistration) for key in list_keys("registrations/")
+            },
+            deleted_samplings={
+                key: decode_document(f"samplings/{key}", dict[str, SnapshotRecord]) for key in list_keys("samplings/")
             },
             retrains={key: decode_retrain(key) for key in list_keys("retrains/")},
         )

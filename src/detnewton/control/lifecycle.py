@@ -3,15 +3,17 @@
 Both discard history, so they refuse the writes that precede them.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.control.commands import DeleteModel, RestoreCluster, TrainedVersion
-from detnewton.control.draft import StateDraft
+from detnewton.control.draft import MAX_MODEL_COUNT, MAX_SNAPSHOT_COUNT, StateDraft
 from detnewton.control.errors import ApiError
 from detnewton.control.publication import choose_version
 from detnewton.control.registrations import discard_cycles, discard_registrations
-from detnewton.control.state import ClusterState, Publication
+from detnewton.control.state import ClusterState, Publication, SnapshotRecord
 from detnewton.formats.reports import RetrainState
 
 REVISIONS_PER_SECOND = 1000
@@ -31,9 +33,25 @@ def delete_model(draft: StateDraft, command: DeleteModel) -> None:
     if len(deletions) > RECORDED_DELETION_COUNT:
         expired_revision = deletions.pop(min(deletions, key=deletions.__getitem__))
         draft.update_cluster(minimum_revision=max(state.minimum_revision, expired_revision))
+    _retain_samplings(draft, command.model, deletions)
     draft.update_cluster(models=models, deletion_revisions=deletions)
     draft.discard_retrains(retrain_ids)
     discard_cycles(draft, command.model)
+
+
+def _retain_samplings(draft: StateDraft, model_name: str, deletion_revisions: Mapping[str, int]) -> None:
+    """Those of the last `MAX_MODEL_COUNT` deleted models are kept."""
+    model, retained = draft.state.get_model(model_name), draft.state.deleted_samplings
+    stated = {
+        name: SnapshotRecord(time=record.time, sampling=record.sampling)
+        for name, record in model.snapshots.items()
+        if record.sampling
+    }
+    if stated:
+        earlier = [item for item in retained.get(model_name, {}).items() if item[0] not in stated]
+        retained = retained | {model_name: dict([*earlier, *stated.items()][-MAX_SNAPSHOT_COUNT:])}
+        names = sorted(retained, key=lambda name: (deletion_revisions.get(name, 0), name))[-MAX_MODEL_COUNT:]
+        draft.update_cluster(deleted_samplings={name: retained[name] for name in names})
 
 
 def restore_cluster(draft: StateDraft, command: RestoreCluster) -> None:

@@ -1,12 +1,14 @@
 """What the recorded verdicts and sampling rates say about the older snapshots of a window."""
 
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from detnewton.control.state import ClusterState, ModelRecord, Sampling, TrainingRequest
+from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
+from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
+from detnewton.model import Model
 from detnewton.validation.ledger import ValidationResult, has_content_key
 
 
@@ -96,27 +98,101 @@ def _interrupts_rate(
 
 
 def _find_series_time(state: ClusterState, request: TrainingRequest, name: str) -> int | None:
-    if not (matches_pattern(request.pattern, name) and is_wrapping(request.pattern)):
+    if not _is_recurring(request, name):
         return parse_logical_time(request.pattern, name)
-    record = request.snapshot if name == request.snapshot.name else state.get_model(request.model).snapshots.get(name)
+    own, deleted = state.get_model(request.model).snapshots, state.deleted_samplings.get(request.model, {})
+    record = request.snapshot if name == request.snapshot.name else own.get(name, deleted.get(name))
     return record.time.value if record and record.time else None
 
 
 def _collect_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
     """Return the model's own statements, and those of each model of the same label that does not contradict them."""
     own = Sampling.from_settings(request.settings)
-    records = state.get_model(request.model).snapshots
-    rates = {name: record.sampling.rate for name, record in records.items() if record.sampling}
+    rates = {name: item.rate for name, item in _get_samplings(_get_own_records(state, request)).items()}
     rates[request.snapshot.name] = own.rate
-    for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
-        samplings = ((name, record.sampling) for name, record in state.models[model_name].snapshots.items())
-        stated = {name: item for name, item in samplings if item and item.columns[0] == own.columns[0]}
+    for model_name, samplings in _iterate_other_samplings(state, request):
+        stated = {name: item for name, item in samplings.items() if item.columns[0] == own.columns[0]}
         # A named model does not inherit the deployment's rate, so a constant 1 may only mean that it was never set.
         # With other columns, it may mean that a weight or an offset corrects for the sampling.
         is_set = any(item.rate != 1 for item in stated.values())
         has_same_columns = all(item.columns == own.columns for item in stated.values())
-        is_comparable = (is_set or model_name == DEFAULT_MODEL) if has_same_columns else (is_set and own.rate != 1)
+        is_trusted = is_set or model_name in (DEFAULT_MODEL, request.model)
+        is_comparable = is_trusted if has_same_columns else (is_set and own.rate != 1)
         is_comparable = is_comparable and (is_set or not _interrupts_rate(state, request, rates, stated))
         if is_comparable and all(rates.get(name, item.rate) == item.rate for name, item in stated.items()):
             rates |= {name: item.rate for name, item in stated.items()}
+    return rates
+
+
+def _is_recurring(request: TrainingRequest, name: str) -> bool:
+    return is_wrapping(request.pattern) and matches_pattern(request.pattern, name)
+
+
+def _get_own_records(state: ClusterState, request: TrainingRequest) -> Mapping[str, SnapshotRecord]:
+    """A recreated model continues the deleted one's records of recurring names, whose times identify their cycles."""
+    deleted = {
+        name: record
+        for name, record in state.deleted_samplings.get(request.model, {}).items()
+        if record.sampling and record.sampling.columns[0] == request.settings.label and _is_recurring(request, name)
+    }
+    return deleted | state.get_model(request.model).snapshots
+
+
+def _get_samplings(records: Mapping[str, SnapshotRecord]) -> dict[str, Sampling]:
+    return {name: record.sampling for name, record in records.items() if record.sampling}
+
+
+def _iterate_other_samplings(
+    state: ClusterState, request: TrainingRequest
+) -> Iterator[tuple[str, dict[str, Sampling]]]:
+    """Yield the statements of the other models, and then of deleted ones, in the order of their precedence."""
+    for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
+        yield model_name, _get_samplings(state.models[model_name].snapshots)
+    for model_name in sorted(state.deleted_samplings, key=lambda name: (name != request.model, name)):
+        samplings = _get_samplings(state.deleted_samplings[model_name])
+        yield model_name, {name: item for name, item in samplings.items() if not _is_recurring(request, name)}
+
+
+def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline: Model | None) -> float:
+    """Return the rate of a backtest's candidate, whose settings are the same for snapshots of different rates.
+
+    Raise `InputError` if the rate is unknown, or if the client has given one rate across a recorded change.
+    """
+    name, rate = request.snapshot.name, request.settings.negative_sampling_rate
+    rates = _find_recorded_rates(state, request)
+    if "negative_sampling_rate" in request.option_names:
+        earlier_name = baseline.snapshot if baseline and baseline.negative_sampling_rate == rate else name
+        if name in rates and (earlier_rate := rates.get(earlier_name, rates[name])) != rates[name]:
+            raise InputError(
+                f"the recorded negative_sampling_rate is {earlier_rate} for {earlier_name!r} and {rates[name]} for "
+                f"{name!r}: omit negative_sampling_rate to use those, or give each rate with its own range of snapshots"
+            )
+        return rate
+    if name in rates or (time := _find_series_time(state, request, name)) is None:
+        return rates.get(name, rate)
+    neighbors = _find_neighbors(state, request, rates, {name: time})[name]
+    is_newest = all((_find_series_time(state, request, other) or 0) < time for other in neighbors)
+    possible_rates = {rates[other] for other in neighbors} | ({rate} if is_newest else set())
+    if len(possible_rates) > 1:
+        raise InputError(
+            f"no retrain has stated the sampling rate of {name!r}, which may be any of {sorted(possible_rates)}: "
+            "give negative_sampling_rate with a range of snapshots that have the same rate"
+        )
+    return possible_rates.pop()
+
+
+def _find_recorded_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
+    """Return the statements with the request's label, weight and offset: its model's, and others' that agree."""
+    records, columns = _get_own_records(state, request), Sampling.from_settings(request.settings).columns
+    rates: dict[str, float] = {}
+    for model_name, samplings in [
+        (request.model, _get_samplings(records)),
+        *_iterate_other_samplings(state, request),
+    ]:
+        stated = {name: item.rate for name, item in samplings.items() if item.columns == columns}
+        is_trusted = model_name in (DEFAULT_MODEL, request.model) or any(rate != 1 for rate in stated.values())
+        if is_trusted and all(rates.get(name, rate) == rate for name, rate in stated.items()):
+            rates |= stated
+    if (record := records.get(request.snapshot.name)) and record.time != request.snapshot.time:
+        rates.pop(request.snapshot.name, None)  # It is that of another cycle's files.
     return rates

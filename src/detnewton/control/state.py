@@ -381,6 +381,8 @@ class ClusterState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """
     has_all_labels: bool = False
     """`reserved_labels` has those of release 0.5.0's retrains. A leader of that release drops this field."""
+    deleted_samplings: dict[str, dict[str, SnapshotRecord]] = {}
+    """By deleted model and snapshot name, with only `time` and `sampling`. These describe the files, not the model."""
     retrains: dict[str, Retrain] = {}
     discarded_attempt_number: int = 0
     """The highest `Attempt.number` of the retrains that were deleted or have expired."""

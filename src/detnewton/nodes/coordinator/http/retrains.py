@@ -6,6 +6,7 @@ import time
 from collections import Counter
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from detnewton.api import (
     FINISHED_STATES,
@@ -23,6 +24,7 @@ from detnewton.control.documents import encode_document
 from detnewton.control.errors import ApiError
 from detnewton.control.order import find_last_occurrence, resolve_snapshot
 from detnewton.control.schedule import list_schedules
+from detnewton.control.snapshots import select_backtest_rate
 from detnewton.control.state import TrainingRequest
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, TrainingSettings
@@ -76,6 +78,10 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         markers=("", *sorted({schedule.marker for schedule in schedules} - {"", SUCCESS_MARKER})),
         option_names=tuple(name for name in TrainingSettings.__struct_fields__ if name in call.given_names),
     )
+    if (version := request.baseline_version) is not None:
+        baseline = (await read_converged_entry(term.log, version)).decode_model() if version else None
+        rate = select_backtest_rate(term.state, request, baseline)
+        request = replace(request, settings=replace(settings, negative_sampling_rate=rate))
     if (byte_count := len(encode_document(request))) > MAX_REQUEST_BYTES:
         raise ApiError(
             ErrorCode.TOO_LARGE,

@@ -1,0 +1,14 @@
+# A cluster's backtest applied one sampling rate to every hour
+
+**Found by** a model that wrote none of the code, testing the clients.
+
+**Symptom.** Two hours kept a quarter of their non-clicks and two kept all, and each was published with its rate. `backtest` reported a calibration of 2.73 across the change, and exited 0.
+
+**Cause.** Every candidate of the chain took the configured or the given rate. Only windows consulted the recorded ones.
+
+**Fix.** A candidate with `baseline_version` and no given rate takes the one that is recorded for its snapshot, label, weight and offset, or else that of its neighbours.
+If those differ, it is refused. A given rate still corrects a mistaken record, but is refused across a recorded change.
+
+**Test.** `test_backtest_scores_each_hour_at_its_recorded_rate`, and `test_backtest_takes_the_recorded_rate_or_that_of_both_neighbours`.
+
+**Cost.** An hour that was never retrained and lies at a change of the rate fails in a backtest. Time: not measured.
