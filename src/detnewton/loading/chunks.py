@@ -17,6 +17,8 @@ import xxhash
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention
 from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.model.encoding import IdColumn
+from detnewton.model.id_types import StoredIdColumn
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.ids.block import IdBlock
 from detnewton.numerics.native import call_kernel
@@ -81,6 +83,8 @@ class ColumnPlan:
     """The stored name of each that holds lists or vectors, once for each of its fields."""
     flat_id_names: dict[str, str] = field(default_factory=dict)
     """The stored name of each that the page decoder may read, because it holds texts or signed integers."""
+    uncovered_id_columns: dict[IdColumn, StoredIdColumn] = field(default_factory=dict)
+    """See `find_uncovered_id_columns`."""
 
 
 @dataclass(frozen=True)
@@ -206,6 +210,8 @@ class ChunkSummary:
     unselected_weight_sum: float = 0.0
     gate_hash: int = 0
     """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
+    uncovered_id_columns: frozenset[StoredIdColumn] = frozenset()
+    impression_weight: int = 1
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -224,6 +230,8 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
         has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
+        impression_weight=min((chunk.impression_weight for chunk in chunks if chunk.has_impression_counts), default=1),
+        uncovered_id_columns=tuple(sorted(frozenset().union(*(chunk.uncovered_id_columns for chunk in chunks)))),
     )
 
 
@@ -242,6 +250,7 @@ class ChunkRoles:
         self._segment_columns = chunk.read_segment_columns()
         self.id_blocks: Sequence[IdBlock] = ()
         self.id_hashes = b""
+        self.uncovered_id_columns = frozenset[StoredIdColumn]()
 
     def complete_rows(self, rows: SplitRows, column_hashes: np.ndarray, corrections: np.ndarray | None) -> ChunkSummary:
         """Add to `rows`, which have the features and `arrays`, and return their summary."""
@@ -268,10 +277,12 @@ class ChunkRoles:
             squared_weight_sum=rows.squared_weight_sum,
             click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
             has_impression_counts=rows.has_impression_counts,
+            impression_weight=rows.estimate_impression_weight(),
             conventions=self.chunk.collect_conventions(),
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],
             gate_hash=digest.intdigest(),
+            uncovered_id_columns=self.uncovered_id_columns,
         )
 
 
