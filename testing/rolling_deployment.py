@@ -6,7 +6,6 @@ import urllib.request
 
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
-from detnewton.errors import DetnewtonError
 from detnewton.security.tls import create_client_context
 from testing.commands import COMMAND, run_successfully
 from testing.processes import NodeProcesses
@@ -18,8 +17,8 @@ REPLICAS = ["replica-0", "replica-1", "replica-2"]
 def reserve_port_pair(ports):
     while True:
         port = ports.reserve_free_port()
-        with contextlib.suppress(DetnewtonError, OverflowError):
-            ports.reserve_port(port + 1)
+        # `reserve_port` would accept a port that another test has reserved, while none of its nodes listens there.
+        if ports._bind_port(port + 1, is_shared=False):
             return port
 
 

@@ -1,3 +1,4 @@
+import itertools
 import socket
 
 import pytest
@@ -5,6 +6,7 @@ import pytest
 from detnewton.cluster import ports
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.errors import DetnewtonError
+from testing.rolling_deployment import reserve_port_pair
 
 
 def test_a_node_can_listen_on_a_reserved_port_repeatedly():
@@ -27,3 +29,11 @@ def test_a_port_of_an_earlier_run_that_is_now_in_use_is_reported():
         port = listener.getsockname()[1]
         with pytest.raises(DetnewtonError, match=f"port {port} .* is in use"):
             reservations.reserve_port(port)
+
+
+def test_port_pair_excludes_a_port_that_another_cluster_has_reserved(monkeypatch):
+    with PortReservations() as first, PortReservations() as second:
+        preceding_port = first.reserve_free_port() - 1
+        candidates = itertools.chain([preceding_port], iter(second.reserve_free_port, None))
+        monkeypatch.setattr(second, "reserve_free_port", candidates.__next__)
+        assert reserve_port_pair(second) != preceding_port
