@@ -85,6 +85,18 @@ def test_snapshots_whose_correcting_column_the_request_omits_are_skipped(role):
     assert find_rate_conflicts(world.state, request, {f"hour-{hour}": hour for hour in range(5)}) == {}
 
 
+def test_rejected_request_with_an_offset_skips_no_snapshot():
+    world = publish_rates(("default", 4, 0.1))
+    submit_rate(world, "default", 4, 0.1, offset="bid")
+    assert world.finish(RetrainState.REJECTED) and list_skipped_hours(world) == []
+
+
+def test_weight_in_another_case_skips_no_snapshot():
+    world = publish_rates(("default", 4, 0.1), weight="w")
+    request = world.build_request("hour-5", "default", negative_sampling_rate=0.1, weight="W")
+    assert find_rate_conflicts(world.state, request, {"hour-4": 4}) == {}
+
+
 def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts(monkeypatch):
     monkeypatch.setattr(outcomes, "RETAINED_RETRAIN_COUNT", 1)
     world = publish_rates()

@@ -131,11 +131,18 @@ def _is_follow_up_reported(draft: StateDraft, retrain: Retrain) -> bool:
 
 
 def _record_sampling(draft: StateDraft, retrain: Retrain) -> None:
-    """A request that failed before its first round may be a mistake, and an interrupted one corrects no other."""
+    """A request that failed before its first round may be a mistake, and an interrupted one corrects no other.
+
+    Neither does an unpublished one that changes only the weight or the offset for the same files.
+    """
     request, attempt = retrain.request, retrain.attempt
     record = draft.state.get_model(request.model).snapshots.get(request.snapshot.name)
     is_stated = bool(attempt.rounds) or attempt.interruption is Interruption.SUPERSEDED
-    if is_stated and not (attempt.interruption and record and record.sampling):
+    if record and record.sampling:
+        has_same_files = attempt.files is not None and attempt.files.snapshot_key == record.sampling_key
+        has_same_rate = has_same_files and record.sampling.rate == request.settings.negative_sampling_rate
+        is_stated &= not attempt.interruption and (attempt.state is RetrainState.PUBLISHED or not has_same_rate)
+    if is_stated:
         record_attempt_sampling(draft, request, attempt)
 
 

@@ -9,6 +9,7 @@ from detnewton.formats.catalog import Catalog
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
 from detnewton.formats.snapshot_pattern import is_wrapping, matches_pattern, parse_logical_time
 from detnewton.model import Model
+from detnewton.model.cell_text import fold_name
 from detnewton.validation.ledger import ValidationResult, has_content_key
 
 
@@ -55,11 +56,9 @@ def _find_omitted_corrections(
     state: ClusterState, request: TrainingRequest, times: Mapping[str, int]
 ) -> dict[str, str]:
     """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling."""
-    own_columns = Sampling.from_settings(request.settings).columns
+    own_names = [fold_name(column or "") for column in Sampling.from_settings(request.settings).columns[1:]]
     omitted_columns: dict[str, list[str]] = {
-        name: [
-            column for column, own in zip(item.columns[1:], own_columns[1:], strict=True) if column and column != own
-        ]
+        name: [x for x, own in zip(item.columns[1:], own_names, strict=True) if x and fold_name(x) != own]
         for name, record in state.get_model(request.model).snapshots.items()
         if (item := record.sampling)
     }
