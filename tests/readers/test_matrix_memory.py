@@ -124,7 +124,7 @@ def test_models_that_may_fit_are_accepted(feature_count, memory_limit):
 def test_matrices_are_reserved_in_full_or_refused(memory_limit):
     with suppress(MemoryLimitError):
         check_matrix_bytes(columns := build_identifier_columns(2000), memory_limit)
-        byte_count = estimate_matrix_bytes([(columns, True)], 2)
+        byte_count = estimate_matrix_bytes([(columns, True)], 2, memory_limit)
         check_expectation(byte_count <= MAX_MATRIX_SHARE * memory_limit, byte_count)
 
 

@@ -1,4 +1,4 @@
-# A backup in the scoring round copied every row (partly open)
+# A backup in the scoring round copied every row
 
 **Found by** a model that wrote none of the code, testing the search for shifts on a cluster.
 
@@ -16,7 +16,7 @@ round. The other users of that count, the Hessian and the gate's scores, keep on
 
 **Cost.** Time was not measured. No format changes.
 
-**Still open.** With 8 threads, this backup peaks at 1,058 to 1,111 MB, which is above the limit plus 400 MB. It also does in an ordinary round
+**With 8 threads,** this backup still peaked at 1,058 to 1,111 MB, for [another cause](../workers/speculative-tasks-each-hold-matrices.md). It also did in an ordinary round
 (808 to 817 MB), and did in the scoring round before the search existed (846 to 935 MB). `MALLOC_ARENA_MAX=1` lowers it to 794 MB, so the
 threads' heaps hold much of the excess. These attempts, one run each, show that the scoring round's own arrays are not the main cause:
 

@@ -8,7 +8,10 @@
 
 **Fix.** Every page is measured in a chunk that is large enough to hold one that would be refused: above 5/16 of the limit and 80 MiB, decompressed.
 
-**Open.** The numeric columns of a remote file below 20 MiB are not measured, and a remote Arrow file only by a sample of its batches. Neither was attempted here.
+**Open.** The numeric columns of a remote file below 20 MiB are not measured, and a remote Arrow file only by a sample of its batches.
+
+**Failed attempt.** Downloading each Arrow file below 20 MiB to measure all of its batches. That doubles the requests and bytes of every ordinary one, and
+`test_arrow_file_is_received_once` failed, so it was undone. A check during the load would cost nothing, but pyarrow decompresses a batch in the call that reads it.
 
 **Tests.** `test_page_above_the_limit_is_refused_at_any_position` and `test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones`, which were expected failures.
 

@@ -1,4 +1,4 @@
-# Parquet files that hung midway blocked their worker's other files (partly open)
+# Parquet files that hung midway blocked their worker's other files
 
 **Found by** a model that reviewed the fix for [CSV files that hang midway](hung-sector-blocks-healthy-csv-files.md).
 
@@ -25,4 +25,4 @@ releases, found that a row group of 600 MB under a limit of 400 MB was then read
 **Rejected.** Probing the whole file, as for CSV, would read it once for each of its splits. Letting other loads exceed the limit
 would trade a delay for an out-of-memory kill when the reads resume.
 
-**Limits.** A file that passes its probe or its first read, and hangs in a later read, still keeps its memory.
+**Limits.** Files that hang in a later read have [a fix of their own](read-that-hangs-after-probe-keeps-memory.md).

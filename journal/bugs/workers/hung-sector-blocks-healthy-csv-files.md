@@ -18,5 +18,5 @@ hung file delays the others by 5 s. Other loads are unchanged. On 4 busy cores, 
 the hung files after 163 s, against 31 s without a fault. Two other runs were in rounds 9 and 10 after 171 s. With a categorical
 column it took 276 s.
 
-**Limits.** Files that pass this read and hang in the next still keep their buffers. [Parquet files](hung-parquet-files-block-healthy-files.md)
-have a fix of their own.
+**Limits.** [Files that pass this read and hang in the next](read-that-hangs-after-probe-keeps-memory.md) and
+[Parquet files](hung-parquet-files-block-healthy-files.md) have fixes of their own.

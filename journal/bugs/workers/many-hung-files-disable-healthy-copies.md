@@ -12,12 +12,17 @@ Loads and profiles had the same limit of 32, because each stalled one held a rea
 a new one now probes its split first, and so hangs with only a block of 256 KiB. If more than 32 resume at once, the others return to
 the queue. Up to 256 may hang. Each few hung loads still delay the others by 5 s.
 
-**Still open.** With 256 hung reads of one kind, the queued ones wait until a read returns. Some limit must exist: a blocked
-read cannot be cancelled, and holds a thread and a descriptor, and only a read shows whether a file hangs. Without a limit, a dead mount would
-take a thread for each file, until the worker could not start one for anything else. Reads with `RWF_NOWAIT` need no thread, but
-`open` has no such form, and not every file system supports them. A process for each read would be costlier than a thread.
+**Beyond 256.** A blocked read cannot be cancelled and holds a thread, so 256 of them stopped all further reads of their kind. With 320 hung files of 400,
+a retrain stayed at 85% coverage, although 96% was readable. A process can be killed. So once 128 threads of one kind hang, each further file is first read
+by a child process, 8 at a time, which is killed after 5 s without progress. That file then holds nothing, and is probed again after the others.
+The same retrain now commits its first round after about 130 s, and publishes after 420 s, in one run on 4 busy cores.
 
-**Tests.** `test_many_hung_files_do_not_block_the_other_fingerprints` in `tests/nodes/worker/test_bad_files.py`, whose case of 260 files is an
-expected failure, and `tests/nodes/worker/test_hung_reads.py`.
+**Still open.** 256 threads can still hang: if files pass the child's read and hang in the next, or if 32 killed children do not end, as in an uninterruptible wait.
+Some limit must exist there, because each such file holds a thread or a process, and only a read shows whether a file hangs.
+A child for every read would end the first case, at the cost of a copy of every byte. It was not built.
 
-**Cost.** Up to 256 threads of each kind while storage hangs. The effect of the smaller blocks on speed was not measured.
+**Tests.** `test_many_hung_files_do_not_block_the_other_fingerprints` in `tests/nodes/worker/test_bad_files.py`, whose case of 260 files that pass the child's read is an
+expected failure, `tests/nodes/worker/test_hung_reads.py`, and `tests/nodes/worker/test_read_timeouts.py`, in which leases block `open`.
+
+**Cost.** While storage hangs: up to 256 threads and 8 processes of each kind. Beyond 128, each hung file delays the others by about 0.6 s.
+The effect of the smaller blocks on speed was not measured.

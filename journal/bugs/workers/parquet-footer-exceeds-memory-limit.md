@@ -10,7 +10,12 @@ for the life of the process: under 200 MB, a worker peaked at 927 MB in the seco
 **Fix.** The chunks are counted before Arrow parses the footer. One above 16 MiB and 1/64 of the limit is reserved, up to 5/8 of the limit. One that exceeds the limit by over
 230 MB is refused, with the limit that it needs: the worker then peaks at 134 MB. The caches keep only the schema, which lowers the second hour's peak to 610 MB.
 
-**Open.** A footer between 5/8 of the limit and the refusal can exceed the limit beside rows that fill the rest. The coordinator, and a worker's listing and profile, parse a footer unchecked.
+**Second attempt.** A footer of 450 MB beside rows that fill the limit still peaked at 828 to 1,065 MB under 250 MB, and at 1,106 MB under 450 MB. The probe for hung
+files parsed it before its reservation, and a reference cycle kept it after its load. Such a file is no longer probed, its load ends with a garbage collection,
+and all of the footer beyond 230 MB is reserved. The peaks are now 715 MB, and 784 and 869 MB.
+
+**Open.** That is still up to 65 MB above the limit and the documented 400 MB, while the page decoder's jobs are built. A higher estimate would refuse files that fit.
+The coordinator, and a worker's listing and profile, parse a footer unchecked.
 
 **Tests.** `tests/readers/test_footer_memory.py`.
 

@@ -46,8 +46,9 @@ def _estimate_count(
     measured = list(filter(_is_measured, allocations))
     if len(allocations) < 2:
         return 0
-    first_model_bytes = max(estimate_model_bytes([item], thread_count) for item in allocations)
-    model_increment = (estimate_model_bytes(allocations, thread_count) - first_model_bytes) / (len(allocations) - 1)
+    first_model_bytes = max(estimate_model_bytes([item], thread_count, memory_limit) for item in allocations)
+    model_bytes = estimate_model_bytes(allocations, thread_count, memory_limit)
+    model_increment = (model_bytes - first_model_bytes) / (len(allocations) - 1)
     first_model_bytes = min(first_model_bytes, int(MAX_MATRIX_SHARE * memory_limit))  # As its reservation is clipped.
     free_model_bytes = max(MAX_MATRIX_SHARE * memory_limit - first_model_bytes, _SMALL_RETRAIN_SHARE * memory_limit)
     model_count = _count_fitting(free_model_bytes, model_increment)

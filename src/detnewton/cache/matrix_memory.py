@@ -7,6 +7,7 @@ from detnewton.cache.scans import SlotAllocation
 from detnewton.cache.split_cache import ColumnKey
 from detnewton.errors import MemoryLimitError
 from detnewton.model.encoding import group_feature_names
+from detnewton.numerics.panel_memory import count_thread_bytes
 
 MAX_MATRIX_SHARE = 0.75
 """Of the memory limit. The rest holds rows and read buffers."""
@@ -18,6 +19,8 @@ _THREAD_MATRIX_COUNT = 2
 """The Hessians of the slices that wait to be added up."""
 _CONCURRENT_MATRIX_COUNT = 16
 """For each further retrain, whose peak does not coincide with the others'."""
+_PANEL_SHARE, _MIN_PANEL_BYTES = 1 / 16, 32 * 10**6
+"""Of the memory limit, for Hessians in float64. Further threads wait."""
 _VECTOR_FACTOR = 2
 """Besides a request's vectors, a worker holds the next request's point, a receive buffer, and its own sums."""
 _VECTOR_GROWTH_SHARE = 0.25
@@ -30,7 +33,12 @@ def _count_bytes(columns: ColumnKey, matrix_count: int) -> int:
     return matrix_count * 8 * (len(columns.feature_names) + 1) ** 2
 
 
-def estimate_matrix_bytes(retrains: Sequence[tuple[ColumnKey, bool]], thread_count: int) -> int:
+def choose_panel_bytes(memory_limit: int) -> int:
+    """Return the limit of `PanelMemory`."""
+    return max(int(_PANEL_SHARE * memory_limit), _MIN_PANEL_BYTES)
+
+
+def estimate_matrix_bytes(retrains: Sequence[tuple[ColumnKey, bool]], thread_count: int, memory_limit: int) -> int:
     """Return an upper estimate of what the matrices of concurrent `retrains` take of the limit.
 
     Each has its columns, and whether it has local steps.
@@ -38,16 +46,19 @@ def estimate_matrix_bytes(retrains: Sequence[tuple[ColumnKey, bool]], thread_cou
     byte_counts = [0]
     for columns, has_local_steps in retrains:
         count = (_MAX_MATRIX_COUNT if has_local_steps else _MAX_POOLED_MATRIX_COUNT) - _CONCURRENT_MATRIX_COUNT
-        byte_counts.append(_count_bytes(columns, count + _THREAD_MATRIX_COUNT * thread_count))
+        # The measured range includes the panels of one thread.
+        panel_byte_count = (thread_count - 1) * count_thread_bytes(len(columns.feature_names) + 1)
+        panel_byte_count = min(panel_byte_count, choose_panel_bytes(memory_limit))
+        byte_counts.append(_count_bytes(columns, count + _THREAD_MATRIX_COUNT * thread_count) + panel_byte_count)
     byte_count = max(byte_counts) + sum(_count_bytes(columns, _CONCURRENT_MATRIX_COUNT) for columns, _ in retrains)
     return max(byte_count - _OVERHEAD_BYTES // 2, 0)
 
 
-def estimate_model_bytes(allocations: Collection[SlotAllocation], thread_count: int) -> int:
+def estimate_model_bytes(allocations: Collection[SlotAllocation], thread_count: int, memory_limit: int) -> int:
     """Return what the matrices and the id vectors of `allocations` take of the limit."""
     retrains = [(item.columns, item.has_local_steps) for item in allocations if item.is_open and item.columns]
     vector_byte_count = _VECTOR_FACTOR * sum(item.vector_byte_count for item in allocations)
-    return estimate_matrix_bytes(retrains, thread_count) + vector_byte_count
+    return estimate_matrix_bytes(retrains, thread_count, memory_limit) + vector_byte_count
 
 
 def estimate_added_bytes(allocation: SlotAllocation) -> int:

@@ -8,6 +8,7 @@ split.
 """
 
 import copy
+import gc
 import logging
 import math
 import threading
@@ -26,6 +27,7 @@ from detnewton.cache.eviction import evict_chunks, evict_own_chunks
 from detnewton.cache.matrix_memory import (
     MAX_MATRIX_SHARE,
     check_matrix_bytes,
+    choose_panel_bytes,
     compute_required_memory_limit,
     estimate_model_bytes,
     find_vector_error,
@@ -56,9 +58,11 @@ from detnewton.loading.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, S
 from detnewton.loading.probes import (
     MAX_STALLED_READ_COUNT,
     MAX_STALLED_READER_COUNT,
+    limit_read_time,
     probe_first_reads,
     probe_pages,
     probe_split,
+    probe_split_in_process,
 )
 from detnewton.loading.shared_loading import ColumnsEvictedError, SharedReader
 from detnewton.loading.split_reader import (
@@ -67,8 +71,10 @@ from detnewton.loading.split_reader import (
     SplitReader,
     SplitSource,
     check_batch_bytes,
+    estimate_open_file_bytes,
     estimate_parser_bytes,
 )
+from detnewton.numerics.panel_memory import PANEL_MEMORY
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
 from detnewton.optimizer.summaries.anchor import Anchor
@@ -76,6 +82,12 @@ from detnewton.readers.columns import get_role_columns
 from detnewton.readers.errors import DataUnavailableError, translate_read_errors
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
 from detnewton.readers.stores.downloads import READ_AHEAD_BYTES, plan_requests
+from detnewton.readers.stores.process_probes import (
+    MAX_PROBE_PROCESS_COUNT,
+    PROCESS_PROBE_STALL_COUNT,
+    ProbeTimeoutError,
+)
+from detnewton.readers.stores.read_timeouts import ReadTimer
 from detnewton.readers.system_memory import is_memory_scarce
 
 __all__ = [
@@ -99,6 +111,8 @@ _SPARE_LOAD_COUNT = 1
 _REMOTE_LOAD_COUNT = 16
 _REMOTE_FILE_COUNT = 128
 """In all loads. One of many packed files overlaps their requests by itself."""
+_OPEN_FILE_BYTES = 48 * 10**6
+"""Of the process's overhead, for the loads' open files. Under a larger limit, they take the reserve instead."""
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -117,7 +131,7 @@ _MAX_BATCH_SHARE = 0.8
 _MAX_RETAINED_SHARE = 3 / 4
 """Of a chunk's maximum size: the stored bytes that are kept between the chunks of a row group."""
 _STALLED_PARSER_SHARE = 0.75
-"""As `PARSER_SHARE`, with the stalled reads. They keep their buffers, because all of them may resume at once."""
+"""As `PARSER_SHARE`, with the stalled reads. They keep their buffers until their `ReadTimer` expires."""
 
 
 def has_parser_memory(byte_count: int, reads: Collection[tuple[int, bool]], memory_limit: int) -> bool:
@@ -152,6 +166,8 @@ class _Load:
     has_passed_checks: bool
     loaded_sibling: CachedSplit | None
     """It supplies the tiles."""
+    timer: ReadTimer
+    """The loads for which it is disabled hold only chunks, of up to `PARSER_SHARE` together."""
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
@@ -197,6 +213,7 @@ class SplitPipeline:
 
     def __init__(self, memory_limit: int, thread_count: int, on_change: Callable[[], None]) -> None:
         pa.set_io_thread_count(_IO_THREAD_COUNT)
+        PANEL_MEMORY.max_byte_count = choose_panel_bytes(memory_limit)
         self.memory_limit = memory_limit
         self.thread_count = thread_count
         self.read_byte_count = 0
@@ -209,6 +226,8 @@ class SplitPipeline:
         """Of all allocations."""
         self._owners: dict[CachedSplit, PipelineSplit] = {}
         self._loads: list[_Load] = []
+        self._probed_splits: set[PipelineSplit] = set()
+        """Those that a process is probing."""
         self._scans: set[Scan] = set()
         self._other_buffer_byte_count = 0
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
@@ -218,7 +237,7 @@ class SplitPipeline:
 
     def _reserve_matrices(self) -> None:
         """Also reserve the id vectors, and leave the rest of the limit to the cache."""
-        byte_count = estimate_model_bytes(self._allocations.values(), self.thread_count)
+        byte_count = estimate_model_bytes(self._allocations.values(), self.thread_count, self.memory_limit)
         limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
         if (is_clipped := byte_count > MAX_MATRIX_SHARE * self.memory_limit) != self._is_reservation_clipped:
             self._is_reservation_clipped = is_clipped
@@ -651,8 +670,12 @@ class SplitPipeline:
                 load.members = []
                 self._update_owners()
         splits = () if self._is_starting_scans else filter(PipelineSplit.needs_load, self._splits)
-        for split in sorted(splits, key=lambda split: split.priority):
+        needs_processes = sum(load.is_stalled for load in self._loads) >= PROCESS_PROBE_STALL_COUNT
+        for split in sorted(splits, key=lambda split: (split.priority, split.probe_timeout_count)):
             if split.allocation.is_suspended or self._is_being_read(split.cached):
+                continue
+            if needs_processes and not (split.has_passed_probe or split.has_passed_checks):
+                self._start_probe(split)
                 continue
             loads = self._list_competing_loads(split)
             stalled_count = min(sum(load.is_stalled for load in loads), MAX_STALLED_READ_COUNT)
@@ -668,12 +691,32 @@ class SplitPipeline:
             if not has_parser_memory(parser_bytes, reads, self._cache.memory_limit):
                 return
             self._loads.append(load := self._create_load(split, parser_bytes))
-            split.has_passed_checks = False
+            split.has_passed_checks = split.has_passed_probe = False
             if len(load.members) > len(load.list_owners()):
                 self._update_owners()
             self._cache.evict_to_fit(parser_bytes)
             self._cache.reserve_bytes(0, parser_bytes)
-            threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
+            threading.Thread(target=self._run_load, args=(load, split.source, len(load.members)), daemon=True).start()
+
+    def _start_probe(self, split: PipelineSplit) -> None:
+        """Splits that have hung before get half of the processes, so that they delay none of a lower priority."""
+        max_count = MAX_PROBE_PROCESS_COUNT // (2 if split.probe_timeout_count else 1)
+        if split not in self._probed_splits and len(self._probed_splits) < max_count:
+            self._probed_splits.add(split)
+            threading.Thread(target=self._run_probe, args=(split,), daemon=True).start()
+
+    def _run_probe(self, split: PipelineSplit) -> None:
+        columns, has_passed = split.cached.key.columns, True
+        try:
+            probe_split_in_process(split.source, columns.settings, _list_input_names(columns), lambda: None)
+        except ProbeTimeoutError:
+            has_passed = False
+        finally:
+            with self._condition:
+                self._probed_splits.remove(split)
+                split.has_passed_probe = has_passed
+                split.probe_timeout_count = 0 if has_passed else split.probe_timeout_count + 1
+                self._start_loads()
 
     def _is_being_read(self, cached: CachedSplit) -> bool:
         """A split also waits for another retrain's load of its rows, whose columns it then need not read."""
@@ -713,7 +756,8 @@ class SplitPipeline:
         sibling = find_loaded_sibling(members) if is_splittable else None
         for cached in members:
             cached.layout = (sibling or first).layout
-        return _Load(members, self._owners, parser_byte_count, split.has_passed_checks, sibling)
+        timer = ReadTimer(split.read_timeout_count, is_enabled=parser_byte_count > 0)
+        return _Load(members, self._owners, parser_byte_count, split.has_passed_checks, sibling, timer)
 
     def _has_matrix_memory(self, allocation: SlotAllocation) -> bool:
         columns, has_local_steps = allocation.columns, allocation.has_local_steps
@@ -723,10 +767,13 @@ class SplitPipeline:
         return [load for load in self._loads if (owner := load.owner) and owner.priority <= split.priority]
 
     def _choose_load_count(self, split: PipelineSplit) -> int:
-        """Small remote loads overlap their latency, as far as their responses fit beside the rows."""
+        """Local loads need memory for their open files. Small remote ones overlap their latency, as far as they fit."""
         local_count, source = self.thread_count + _SPARE_LOAD_COUNT, split.source
         if not source.response_byte_count:
-            return local_count
+            feature_count = len(split.cached.key.columns.feature_names)
+            file_bytes = estimate_open_file_bytes(source, feature_count, self._row_capacity)
+            fitting_count = max(self._reserve_byte_count, _OPEN_FILE_BYTES) // file_bytes
+            return min(local_count, max(fitting_count, 1 + _SPARE_LOAD_COUNT))
         byte_count = split.allocation.memory_ratio * source.split.byte_count + source.response_byte_count
         fitting_count = max(
             int((self._cache.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
@@ -734,13 +781,51 @@ class SplitPipeline:
         useful_count = min(2 * local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
         return min(fitting_count, max(min(useful_count, _REMOTE_FILE_COUNT // len(source.files)), local_count))
 
-    def _run_load(self, load: _Load, source: SplitSource) -> None:
+    def _run_load(self, load: _Load, source: SplitSource, member_count: int) -> None:
+        failure = self._read_split(load, source)
+        if load.timer.has_expired:
+            failure = None
+            self._wait_for_storage(load)
+        elif load.cached.batch_byte_count:
+            if source.files[0].is_splittable:
+                gc.collect()  # A parsed footer is part of a reference cycle.
+            trim_heap()  # The last batch is freed after its last chunk.
+        with self._condition:
+            self._loads.remove(load)
+            self._cache.release_bytes(load.parser_byte_count)
+            owners = load.list_owners()
+            for owner in owners:
+                if failure and _has_same_expectation(owner.source, source):
+                    owner.failure, owner.is_finished = failure, False
+                    self._leave_scan(owner)
+                    owner.cached.chunks.clear()
+                    self._cache.forget_split(owner.cached)  # Its hashes may be those of corrupt bytes.
+                    owner.allocation.on_change()
+                if load.timer.has_expired or not owner.needs_load():
+                    owner.read_timeout_count = owner.read_timeout_count + 1 if load.timer.has_expired else 0
+                self._update_finished(owner)
+            if member_count > max(len(owners), 1):
+                self._update_owners()
+            self._start_loads()
+
+    def _wait_for_storage(self, load: _Load) -> None:
+        """Keep a load whose read has timed out as a stalled one without memory, until that read returns."""
+        gc.collect()  # The futures of its threads refer to their tracebacks, and so to its buffers.
+        trim_heap()
+        with self._condition:
+            self._cache.release_bytes(load.parser_byte_count)
+            load.parser_byte_count, load.unprobed_byte_count, load.progress_time = 0, 0, -math.inf
+            self._start_loads()
+        load.timer.wait_for_calls()
+
+    def _read_split(self, load: _Load, source: SplitSource) -> LoadFailure | None:
         cached, failure, parser_byte_count = load.cached, None, load.parser_byte_count
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
         source = source.count_reads(self.count_read_bytes)
-        readers = {member: self._create_reader(member, source, is_direct) for member in list(load.members)}
-        reader = readers.get(cached) or self._create_reader(cached, source, is_direct)
+        timed_source = limit_read_time(source, load.timer)
+        readers = {member: self._create_reader(member, timed_source, is_direct) for member in list(load.members)}
+        reader = readers.get(cached) or self._create_reader(cached, timed_source, is_direct)
         if list(readers) != [cached] or load.loaded_sibling:
             with self._condition:
                 sibling = load.loaded_sibling
@@ -765,27 +850,11 @@ class SplitPipeline:
             if isinstance(reader, SharedReader):  # The cause may be a column that only one member reads.
                 for member in load.members:
                     member.loads_alone, member.batch_byte_count = True, None
-            elif is_decoding:
+            elif is_decoding and not load.timer.has_expired:
                 failure = _diagnose_failure(cached, reader, error.with_traceback(None))
             else:
                 failure = LoadFailure(error.with_traceback(None), SplitSize())
-        if cached.batch_byte_count:
-            trim_heap()  # The last batch is freed after its last chunk.
-        with self._condition:
-            self._loads.remove(load)
-            self._cache.release_bytes(load.parser_byte_count)
-            owners = load.list_owners()
-            for owner in owners:
-                if failure and _has_same_expectation(owner.source, source):
-                    owner.failure, owner.is_finished = failure, False
-                    self._leave_scan(owner)
-                    owner.cached.chunks.clear()
-                    self._cache.forget_split(owner.cached)  # Its hashes may be those of corrupt bytes.
-                    owner.allocation.on_change()
-                self._update_finished(owner)
-            if len(readers) > max(len(owners), 1):
-                self._update_owners()
-            self._start_loads()
+        return failure
 
     def _create_reader(self, cached: CachedSplit, source: SplitSource, is_direct: bool) -> SplitReader:
         return SplitReader(
@@ -809,7 +878,7 @@ class SplitPipeline:
             has_many_stalls = sum(other.is_stalled for other in self._loads) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or (byte_count and cached.batch_byte_count is None):
             probe_first_reads(source, report_progress)
-        inputs = [key.encoding.list_input_names() if key.encoding else list(key.feature_names) for key in keys]
+        inputs = list(map(_list_input_names, keys))
         if cached.batch_byte_count is None:
             cached.batch_byte_count = check_batch_bytes(
                 source,
@@ -828,7 +897,8 @@ class SplitPipeline:
             needs_probe = has_many_stalls or needs_full_probe(byte_count, reads, self._cache.memory_limit)
             # Other loads have taken its buffers, and `reads` omits them until they have passed their checks too.
             needs_probe |= load.has_released_parser_bytes
-            if not needs_probe:
+            # A probe would parse a large footer without its reservation. With that, the load has a timer.
+            if not needs_probe or (cached.batch_byte_count and source.files[0].is_splittable):
                 self._pass_checks(load)
                 return
         probe_split(source, keys[0].settings, inputs[0], report_progress)
@@ -931,7 +1001,7 @@ class SplitPipeline:
             load.needs_memory, load.progress_time = False, time.monotonic()
             if not has_memory(self._loads):
                 return
-            load.retained_byte_count = byte_count
+            load.retained_byte_count, load.timer.is_enabled = byte_count, True
             self._cache.reserve_bytes(0, byte_count)
             load.retention.callback(self._release_row_group, load)
             self._wait_for_memory(load, 0, 0)
@@ -984,6 +1054,8 @@ class SplitPipeline:
             self._cache.reserve_bytes(row_bytes - slot_bytes, byte_count - row_bytes + slot_bytes)
             load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
             load.buffer_byte_count = byte_count - row_bytes
+            untimed = (o.reserved_byte_count + o.buffer_byte_count for o in self._loads if not o.timer.is_enabled)
+            load.timer.is_enabled |= sum(untimed) > PARSER_SHARE * self._row_capacity
         results = {}
         try:
             report_progress = partial(self._record_progress, load, chunk.row_count)
@@ -1044,6 +1116,8 @@ class SplitPipeline:
             deadlock_time, byte_count = deadlock_time or time.monotonic(), row_bytes + buffer_bytes
             if self._cache.evict_to_fit(byte_count):
                 break  # Only the reserve is left.
+            if self._has_surplus_parser(load):
+                raise _LoadCancelledError
             if load.parser_byte_count + byte_count > self._cache.memory_limit:
                 self._check_oversized_chunk(load, byte_count)
                 break
@@ -1054,6 +1128,13 @@ class SplitPipeline:
                     f"{_MEMORY_TIMEOUT_SECONDS:g} s; {sum(other.is_stalled for other in self._loads)} reads are stalled"
                 )
         load.needs_memory, load.progress_time = False, time.monotonic()
+
+    def _has_surplus_parser(self, load: _Load) -> bool:
+        """Loads that resume after a stall can hold more than `PARSER_SHARE`, and so leave no room for any chunk."""
+        loads = [other for other in self._loads if other.needs_memory and other.parser_byte_count and other.owner]
+        if load not in loads or load is min(loads, key=lambda other: other.get_owner().priority):
+            return False
+        return sum(other.parser_byte_count for other in loads) > PARSER_SHARE * self._cache.memory_limit
 
     def _check_oversized_chunk(self, load: _Load, byte_count: int) -> None:
         """`check_batch_bytes` admits a batch above a small limit, because the process's allowance covers it.
@@ -1321,6 +1402,10 @@ def _count_slot_bytes(splits: Iterable[CachedSplit]) -> int:
     """Return the bytes of one row's id slots. They are on the heap, so they cannot take spare tile pages."""
     encodings = (cached.key.columns.encoding for cached in splits)
     return 4 * sum(len(encoding.id_fields or ()) for encoding in encodings if encoding)
+
+
+def _list_input_names(columns: ColumnKey) -> list[str]:
+    return columns.encoding.list_input_names() if columns.encoding else list(columns.feature_names)
 
 
 def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:

@@ -131,6 +131,11 @@ class PipelineSplit:
     """`MemoryPolicy.HOLD` keeps a scan from finishing with it."""
     has_passed_checks: bool = False
     """Its last load ended after its checks, only to reserve its buffers, so the next one does not repeat them."""
+    has_passed_probe: bool = False
+    """A process has read its files since its last load started."""
+    probe_timeout_count: int = 0
+    read_timeout_count: int = 0
+    """Each counts the consecutive attempts that have ended with a timeout."""
     scan: "Scan | None" = None
     taken_chunks: set[int] = field(default_factory=set)
     finished_chunks: set[int] = field(default_factory=set)

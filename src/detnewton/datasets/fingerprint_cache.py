@@ -11,6 +11,12 @@ from typing import NamedTuple
 from detnewton.datasets.fingerprint import compute_fingerprint, compute_sampled_fingerprint, hash_file, hash_footer
 from detnewton.datasets.snapshots import DataFile
 from detnewton.readers.repeated_reads import read_until_confirmed
+from detnewton.readers.stores.process_probes import (
+    MAX_PROBE_PROCESS_COUNT,
+    PROCESS_PROBE_STALL_COUNT,
+    ProbeTimeoutError,
+    probe_in_process,
+)
 
 HANG_TIMEOUT_SECONDS = 10.0
 """A file whose read makes no progress for this long is reported as stalled, until the read returns."""
@@ -50,6 +56,8 @@ class FingerprintResult(NamedTuple):
 
 @dataclass
 class _HashingJob:
+    needs_probe: bool = False
+    """So many threads hang that a process reads its files first."""
     progress_time: float = field(default_factory=time.monotonic)
 
     def record_progress(self) -> None:
@@ -162,11 +170,13 @@ class FingerprintCache:
         Each hung read adds a thread, so the time to find all hung files is logarithmic in their number.
         """
         hung_count = self._count_jobs(is_hung=True)
-        if self._count_jobs(is_hung=False) >= min(_THREAD_COUNT + hung_count, _MAX_HUNG_COUNT - hung_count):
+        needs_probe = hung_count >= PROCESS_PROBE_STALL_COUNT
+        thread_count = MAX_PROBE_PROCESS_COUNT if needs_probe else _THREAD_COUNT + hung_count
+        if self._count_jobs(is_hung=False) >= min(thread_count, _MAX_HUNG_COUNT - hung_count):
             return None
         while self._queue:
             if (request := self._queue.popleft()) not in self._jobs and not self._get_success(request):
-                self._jobs[request] = _HashingJob()
+                self._jobs[request] = _HashingJob(needs_probe)
                 return request
         return None
 
@@ -177,11 +187,17 @@ class FingerprintCache:
                 request = self._take_request()
 
     def _run_job(self, request: FingerprintRequest, *, needs_confirmation: bool) -> FingerprintResult:
-        start_time = time.monotonic()
+        start_time, job = time.monotonic(), self._jobs[request]
         try:
+            if job.needs_probe:
+                files = [file for file in request.files if file.is_local]
+                ranges = [[(max(file.size - 1, 0) if request.is_footer else 0, file.size)] for file in files]
+                probe_in_process(list(zip(files, ranges, strict=True)), job.record_progress)
             counted = request._replace(files=tuple(file.count_reads(self.count_bytes) for file in request.files))
-            compute = partial(_compute_request, counted, self._jobs[request].record_progress)
+            compute = partial(_compute_request, counted, job.record_progress)
             result = read_until_confirmed(request.files[0], compute) if needs_confirmation else compute()
+        except ProbeTimeoutError as error:
+            result = FingerprintResult("", f"file {request.files[0].path}: {error}", is_stalled=True)
         except Exception as error:
             result = FingerprintResult("", str(error))
         self._store_result(request, result, start_time)

@@ -72,7 +72,9 @@ _SPAN_DIVISOR = 6
 _MIN_SPAN_BYTES = 8 * 2**20
 _PACKED_ROW_COUNT = 32_768
 _MIN_PACKED_COLUMN_COUNT, _MAX_PACKED_COLUMN_COUNT = 2**11, 2**14
-"""Of all files of a chunk. An open Parquet file takes 4 KB for each column, and a load references two chunks' files."""
+"""Of all files of a chunk. A load references two chunks' files."""
+_OPEN_COLUMN_BYTES = 2**12
+"""What an open Parquet file takes for each column."""
 _PACKED_COLUMN_BYTES = 2**16
 """Of a chunk's maximum size for each such column, so that the open files take an eighth of that size."""
 _PARSER_BYTES = 160 * 2**20
@@ -197,6 +199,18 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     return source.response_byte_count + min(byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
 
 
+def estimate_open_file_bytes(source: SplitSource, feature_count: int, row_capacity: int) -> int:
+    """Return the memory of the files that a load keeps open. Its chunks take up to half of `row_capacity`."""
+    file_count = 2 * _count_packed_files(row_capacity // 2, feature_count) if len(source.files) > 1 else 0
+    return max(min(file_count, len(source.files)) * _OPEN_COLUMN_BYTES * (32 + feature_count), 1)
+
+
+def _count_packed_files(max_byte_count: int, feature_count: int) -> int:
+    """Return how many files a chunk of up to `max_byte_count` may span."""
+    column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
+    return max(min(column_count, _MAX_PACKED_COLUMN_COUNT) // (32 + feature_count), 1)
+
+
 def choose_span_bytes(byte_count: int) -> int:
     """Return the size of the CSV and Arrow spans of a read whose chunks or buffers may take `byte_count`."""
     return min(max(byte_count // _SPAN_DIVISOR, _MIN_SPAN_BYTES), MAX_SPAN_BYTES)
@@ -269,7 +283,9 @@ def check_batch_bytes(
     total_byte_count = sum(size.total_byte_count for size in sizes)
     if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
         byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
-    return min(byte_count, int((_MAX_EXEMPT_BATCH_SHARE if needs_exemption else _MAX_BATCH_SHARE) * memory_limit))
+    share = _MAX_EXEMPT_BATCH_SHARE if needs_exemption else _MAX_BATCH_SHARE
+    # The overhead covers only so much of a footer beyond that share.
+    return min(byte_count, max(int(share * memory_limit), footer_byte_count - _FOOTER_OVERHEAD_BYTES))
 
 
 def _is_measurable(file: DataFile) -> bool:
@@ -428,9 +444,8 @@ class SplitReader:
                     )
 
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
-        column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
-        column_count = min(column_count, _MAX_PACKED_COLUMN_COUNT)
-        max_count = 1 if len(self.source.files) == 1 else column_count // (32 + self._layout.feature_count)
+        is_packed = len(self.source.files) > 1
+        max_count = _count_packed_files(max_byte_count, self._layout.feature_count) if is_packed else 1
         max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
         group: list[Segment] = []
         row_count = byte_count = 0

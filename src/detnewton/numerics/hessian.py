@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from contextlib import nullcontext
 from functools import cache
 from typing import NamedTuple
 
@@ -11,9 +12,9 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_G
 from detnewton.numerics.linear_solver import solve_lower, solve_upper
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
+from detnewton.numerics.panel_memory import PANEL_MEMORY, count_panel_rows
 from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
 
-_BLAS_PANEL_ROW_COUNT = 4112
 _KERNEL_PANEL_ROW_COUNT = 512
 """Their products are accumulated in float32, and panels in float64."""
 _MIN_FLOAT32_FACTOR = 1e-50
@@ -111,7 +112,8 @@ class HessianBuilder:
             matrix = sum_rows(is_used)
         candidate_rows = np.flatnonzero(is_candidate)
         panels = self._gather_panels(block, candidate_rows, np.ones(len(candidate_rows)))
-        leverages = np.hstack([[], *(np.square(solve_lower(self._factor, panel)).sum(axis=0) for panel in panels)])
+        with PANEL_MEMORY.reserve_panels(len(self._factor)) if len(candidate_rows) else nullcontext():
+            leverages = np.hstack([[], *(np.square(solve_lower(self._factor, panel)).sum(axis=0) for panel in panels)])
         is_high = leverages > self._leverage_limit
         return SliceHessian(matrix, surplus, inflation, leverages[is_high], factors[candidate_rows[is_high]])
 
@@ -174,15 +176,16 @@ class HessianBuilder:
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         matrix, bounds = np.zeros(self._factor.shape), [np.zeros(0)]
-        for panel in self._gather_panels(block, rows, factors):
-            matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
-            bounds.append(np.square(self._sketch @ panel).sum(axis=0))
+        with PANEL_MEMORY.reserve_panels(len(self._factor)):
+            for panel in self._gather_panels(block, rows, factors):
+                matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
+                bounds.append(np.square(self._sketch @ panel).sum(axis=0))
         return matrix, np.hstack(bounds)
 
     def _gather_panels(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> Iterator[np.ndarray]:
         """Yield float64 matrices whose columns are `rows` in the basis, times `factors`."""
-        basis_map = block.compute_basis_map(self._centers, self._scales)
-        for start in range(0, len(rows), _BLAS_PANEL_ROW_COUNT):
-            selection = rows[start : start + _BLAS_PANEL_ROW_COUNT], factors[start : start + _BLAS_PANEL_ROW_COUNT]
+        basis_map, row_count = block.compute_basis_map(self._centers, self._scales), count_panel_rows(len(self._factor))
+        for start in range(0, len(rows), row_count):
+            selection = rows[start : start + row_count], factors[start : start + row_count]
             panel = block.gather_panel(*selection, basis_map, has_errors=self._transform is not None)
             yield panel if self._transform is None else self._transform @ panel

@@ -19,7 +19,7 @@ def _create_thread_pool() -> tuple[ThreadPoolExecutor, threading.Thread]:
     return pool, pool.submit(threading.current_thread).result()
 
 
-def _get_thread_pool() -> ThreadPoolExecutor:
+def get_thread_pool() -> ThreadPoolExecutor:
     """Threads are reused across calls. A forked process has none of them, so it gets a new pool."""
     if not _create_thread_pool()[1].is_alive():
         _create_thread_pool.cache_clear()
@@ -37,7 +37,7 @@ class _PooledExecutor(Executor):
         future = Future[Result]()
         with self._condition:
             if self._running_count < self._thread_count:
-                _get_thread_pool().submit(self._run_jobs)
+                get_thread_pool().submit(self._run_jobs)
                 self._running_count += 1
             self._jobs.append((future, partial(function, *arguments, **options)))
         return future
@@ -81,7 +81,7 @@ def map_in_executor(
     for item in items:
         pending.append(get_executor().submit(function, item))
         del item  # `items` may wait for its memory.
-        if len(pending) >= 2 * thread_count:
+        while len(pending) >= 2 * thread_count or (pending and pending[0].done()):  # `items` may block for long.
             yield pending.popleft().result()
     while pending:
         yield pending.popleft().result()

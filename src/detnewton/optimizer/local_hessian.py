@@ -94,7 +94,9 @@ class LocalHessianSum:
             is_thinned=may_thin and is_expensive and sampling_rate >= 1 / 2,
         )
         self._max_entry = np.inf if model.is_precise else _MAX_ENTRY
-        self._matrix = np.zeros((model.dimension, model.dimension))
+        self._dimension = model.dimension
+        self._matrix: np.ndarray | float = 0.0
+        """It is allocated with the first slice, because many parts may wait for their rows."""
         self._surplus: np.ndarray | float = 0.0
         self._inflation = 1.0
         self._leverages = [np.zeros(0)]
@@ -109,7 +111,8 @@ class LocalHessianSum:
 
     def finish(self, weight_sum: float) -> LocalHessian:
         """The rows of the highest leverage are left out of the bound, for as long as they hold little curvature."""
-        mean = mirror_upper(self._matrix.T).T / (weight_sum or 1.0)
+        matrix = self._matrix if isinstance(self._matrix, np.ndarray) else np.zeros((self._dimension,) * 2)
+        mean = mirror_upper(matrix.T).T / (weight_sum or 1.0)
         surplus = self._surplus / (weight_sum or 1.0)
         if isinstance(surplus, np.ndarray):
             mirror_upper(surplus.T)

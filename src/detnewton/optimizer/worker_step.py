@@ -8,6 +8,7 @@ from both, and the mean of the workers' targets is the exact gradient.
 
 import dataclasses
 import itertools
+import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
 from operator import itemgetter
@@ -81,6 +82,24 @@ class _SliceResult(NamedTuple):
     scoring_sums: np.ndarray | float
 
 
+class _ModelCache:
+    """The last request's `CurvatureModel`. Concurrent parts share it, because it has several matrices."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._model: CurvatureModel | None = None
+        self._reference_blob: bytes | None = None
+
+    def update_model(self, frame: Frame, reference_blob: bytes | None) -> CurvatureModel:
+        with self._lock:
+            if self._model is not None and reference_blob == self._reference_blob:
+                self._model = self._model.change_frame(frame)
+            else:
+                self._model = CurvatureModel(frame, decode_value(reference_blob, Reference) if reference_blob else None)
+            self._reference_blob = reference_blob
+            return self._model
+
+
 class WorkerStep:
     """Answers the requests of one retrain. Its caches save time only; a new instance answers correctly."""
 
@@ -97,10 +116,16 @@ class WorkerStep:
         self._hessian_key: tuple[object, ...] = ()
         self._hessian_source: tuple[object, ...] = ()
         self._model: CurvatureModel | None = None
-        self._reference_blob: bytes | None = None
+        self._model_cache = _ModelCache()
         self._solvers: dict[int, CholeskySolver] = {}
         """Of the estimate from `_model` and `_hessian`, for the last row count."""
         self._served_cache = ServedSumsCache()
+
+    def create_supplement_step(self) -> "WorkerStep":
+        """Return an instance for a part that runs beside those of this one."""
+        step = WorkerStep(self._worker, self._site, self._thread_count, self._get_executor)
+        step._model_cache = self._model_cache
+        return step
 
     def evaluate(
         self,
@@ -162,12 +187,8 @@ class WorkerStep:
         return contribution, self._pack_hessian(model, terms[0, Term.WEIGHT])
 
     def _update_model(self, frame: Frame, reference_blob: bytes | None) -> CurvatureModel:
-        if self._model is not None and reference_blob == self._reference_blob:
-            model = self._model.change_frame(frame)
-        else:
-            model = CurvatureModel(frame, decode_value(reference_blob, Reference) if reference_blob else None)
-        if model is not self._model:
-            self._model, self._reference_blob, self._solvers = model, reference_blob, {}
+        if (model := self._model_cache.update_model(frame, reference_blob)) is not self._model:
+            self._model, self._solvers = model, {}
         return model
 
     def _sum_splits(

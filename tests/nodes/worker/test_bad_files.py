@@ -2,7 +2,6 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 import pandas as pd
@@ -19,7 +18,6 @@ from detnewton.loading.profiling import profile_split
 from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
 from detnewton.readers.stores.data_file import DataFile
-from testing.known_issues import check_expectation, expect_known_issue
 from testing.pipelines import start_pipeline, write_sources
 from testing.shards import build_columns
 from testing.split_sources import COLUMNS, build_source, scan_sources, write_batches
@@ -76,7 +74,7 @@ def test_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
         pytest.param(
             260,
             {"timeout_seconds": 3},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="at most 256 threads wait for storage"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="256 files hang after a probe's read"),
         ),
     ],
 )
@@ -225,27 +223,6 @@ def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
             for gate in gates:
                 gate.set()
         wait_until(lambda: list_finished_splits() == list(sources))
-
-
-@expect_known_issue("a read that hangs after its probe keeps its buffers")
-def test_files_that_hang_after_their_probe_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
-    def list_loaded_splits():
-        return [index for index, state in pipeline.get_states().items() if state.summary]
-
-    gates = stall_files(monkeypatch, reads, 6, hangs_at_start=False)
-    paths = [write_batches(tmp_path / f"part-{index:03}.arrow", build_columns(100, 2), 50) for index in range(8)]
-    pipeline, sources = SplitPipeline(10**9, 2, lambda: None), list(map(build_source, paths))
-    pipeline.allocate_splits(dict(enumerate(sources[:6])), COLUMNS, ["hour"])
-    wait_until(lambda: list_loaded_splits() or len(reads.counts) >= 3)  # `get_states` starts further loads.
-    pipeline.allocate_splits(dict(enumerate(sources)), COLUMNS, ["hour"])
-    with suppress(AssertionError):
-        wait_until(lambda: list_loaded_splits() == [6, 7], timeout_seconds=3)
-    loaded_splits = list_loaded_splits()
-
-    for gate in gates:
-        gate.set()
-    wait_until(lambda: len(list_loaded_splits()) == len(paths))
-    check_expectation(loaded_splits == [6, 7], loaded_splits)
 
 
 def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):

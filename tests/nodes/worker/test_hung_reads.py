@@ -152,6 +152,20 @@ def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
     assert "exceeding memory_limit" not in caplog.text
 
 
+def test_loads_of_many_small_files_keep_few_of_them_open(tmp_path, monkeypatch):
+    """An open file with 400 columns takes 1.7 MB."""
+    monkeypatch.setattr(SplitPipeline, "_run_load", lambda *_: None)
+    monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 1000)
+    pq.write_table(pa.table(build_columns(10, 2)), path := tmp_path / "a.parquet")
+    source, columns = build_source(path), COLUMNS._replace(feature_names=tuple(map(str, range(400))))
+    for file_count, expected_count in (1, 33), (100, 3):
+        splits = [replace(source.split, part=index, part_count=40) for index in range(40)]
+        sources = [source._replace(split=split, files=source.files * file_count) for split in splits]
+        pipeline = SplitPipeline(3 * 10**8, 32, lambda: None)
+        pipeline.allocate_splits(dict(enumerate(sources)), columns, ["hour"])
+        assert len(pipeline._loads) == expected_count
+
+
 def test_row_group_is_probed_once_for_all_its_chunks_and_scans(tmp_path, monkeypatch):
     pq.write_table(pa.table(build_columns(10**6, 2)), path := tmp_path / "a.parquet", row_group_size=500_000)
     pipeline, probed_row_groups = SplitPipeline(10**7, 2, lambda: None), []

@@ -317,7 +317,9 @@ class SplitHost:
                 row_count = sum(item.rows.stored_row_count for item in resident)
                 return PartResult(scan.indices, *self._create_step().evaluate(task, blob, 0, row_count, resident))
             if source is None:
-                result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
+                result = cache.step.create_supplement_step().evaluate(
+                    task, blob, 0, row_count, chunks, is_supplement=True
+                )
                 return PartResult(scan.indices, *result)
             with cache.lock:
                 is_repeated, cache.source = source == cache.source, None

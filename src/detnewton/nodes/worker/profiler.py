@@ -1,5 +1,7 @@
 """Evaluates the parts of a request for profiles, from which the leader chooses a retrain's encoding."""
 
+import gc
+import math
 import threading
 import time
 from collections import deque
@@ -23,7 +25,14 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.loading.encoding_advice import explain_error
-from detnewton.loading.probes import MAX_STALLED_READ_COUNT, MAX_STALLED_READER_COUNT, probe_first_reads, probe_split
+from detnewton.loading.probes import (
+    MAX_STALLED_READ_COUNT,
+    MAX_STALLED_READER_COUNT,
+    limit_read_time,
+    probe_first_reads,
+    probe_split,
+    probe_split_in_process,
+)
 from detnewton.loading.profiling import profile_split
 from detnewton.loading.split_reader import PARSER_SHARE, check_batch_bytes, choose_span_bytes, estimate_profile_bytes
 from detnewton.nodes.worker.engine import PartResult, SplitProgress
@@ -32,6 +41,8 @@ from detnewton.objective.profile import SplitProfile, merge_profiles, truncate_p
 from detnewton.optimizer.task import Contribution
 from detnewton.readers.columns import select_categorical
 from detnewton.readers.parquet.byte_ranges import clear_footer_cache
+from detnewton.readers.stores.process_probes import PROCESS_PROBE_STALL_COUNT, ProbeTimeoutError
+from detnewton.readers.stores.read_timeouts import ReadTimer
 from detnewton.training.scheduler.messages import SplitFailure
 
 MAX_PROFILE_BYTES = 16 << 20
@@ -111,16 +122,21 @@ class Profiler:
                 running = [index for index in running if index in needed and jobs[index].is_running]
 
     def _run_job(self, job: "_ProfileJob") -> None:
+        timer = ReadTimer(job.read_timeout_count)
         try:
             with self._reserve_memory(job):
                 max_span_bytes = choose_span_bytes(int(PARSER_SHARE * self._pipeline.memory_limit))
-                job.read_profile(self._settings, self._column_names, max_span_bytes)
-        except ScanAbortedError:
+                job.read_profile(self._settings, self._column_names, max_span_bytes, timer)
+        except (ScanAbortedError, ProbeTimeoutError):
             pass
         except Exception as error:
             clear_footer_cache()
-            job.failure = describe_failure(error, SplitSize())
+            job.failure = None if timer.has_expired else describe_failure(error, SplitSize())
         finally:
+            if timer.has_expired:
+                job.read_timeout_count, job.progress_time = job.read_timeout_count + 1, -math.inf
+                gc.collect()  # Tracebacks refer to its buffers.
+                timer.wait_for_calls()
             with self._job_condition:
                 job.is_running, job.progress_time = False, None
                 self._job_condition.notify_all()
@@ -131,6 +147,8 @@ class Profiler:
         limit, reserved = self._pipeline.memory_limit, self._reserved_byte_counts
         job.record_progress()
         report_progress = partial(self._record_check_progress, job)
+        if self._count_running_jobs(is_stalled=True) >= PROCESS_PROBE_STALL_COUNT:
+            probe_split_in_process(job.source, self._settings, self._column_names, report_progress)
         probe_first_reads(job.source, report_progress)
         byte_count = min(estimate_profile_bytes(job.source, len(self._column_names)), int(PARSER_SHARE * limit))
         categorical_names = select_categorical(self._column_names, self._settings)
@@ -189,7 +207,7 @@ class _ProfileJob:
         self.source = source
         self.profile: SplitProfile | None = None
         self.failure: SplitFailure | None = None
-        self.completed_share = 0.0
+        self.completed_share, self.read_timeout_count = 0.0, 0
         self.is_running = self._has_decoding_error = False
         self.is_needed: Callable[[], bool] = lambda: False
         self.progress_time: float | None = None
@@ -203,7 +221,7 @@ class _ProfileJob:
     def record_progress(self) -> None:
         self.progress_time = time.monotonic()
 
-    def read_profile(self, settings: DataSettings, names: list[str], max_span_bytes: int) -> None:
+    def read_profile(self, settings: DataSettings, names: list[str], max_span_bytes: int, timer: ReadTimer) -> None:
         def report_progress() -> None:
             """The number of steps is unknown, so each covers a fixed share of what remains."""
             if not self.is_needed():
@@ -212,7 +230,7 @@ class _ProfileJob:
             self.completed_share += (_MAX_UNFINISHED_SHARE - self.completed_share) / (16 * len(names))
 
         profiles, whole, self.progress_time = [], self.source.split, time.monotonic()
-        source = self.source.start_reading()
+        source = limit_read_time(self.source, timer).start_reading()
         for file, entry in zip(source.files, whole.files, strict=True):
             if not self.is_needed():
                 return
@@ -222,13 +240,16 @@ class _ProfileJob:
             except ScanAbortedError:
                 return
             except Exception as error:
+                if timer.has_expired:
+                    return
                 clear_footer_cache()
                 if source.may_have_corrupt_response(error) and not self._has_decoding_error:
                     self._has_decoding_error = True
                     return  # `Profiler._run_jobs` starts it again.
                 cause = explain_error(error, file, settings, split, names) if isinstance(error, InputError) else error
                 size = SplitSize() if whole.packed_files else measure_split(file, split, settings)
-                self.failure = describe_failure(*self.source.attribute_failure(cause, size))
+                if not timer.has_expired:
+                    self.failure = describe_failure(*self.source.attribute_failure(cause, size))
                 return
         source.verify_reads(self.record_progress)
         self.profile, self.completed_share = truncate_profile(merge_profiles(profiles), MAX_PROFILE_BYTES), 1.0

@@ -4,6 +4,7 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import pyarrow as pa
@@ -17,6 +18,7 @@ from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 from detnewton.readers.stores.downloads import ByteRange, PositionedInput, PrefixInput, ReadAhead, download_range
 from detnewton.readers.stores.etag_checks import verify_sequential_reads
 from detnewton.readers.stores.page_hashes import PageHashes, ReadObserver
+from detnewton.readers.stores.read_timeouts import ReadTimer, release_pages
 
 Directory = dict[str, "DataFile | None"]
 """The entries of a directory by name, in any order. None stands for a subdirectory."""
@@ -25,6 +27,8 @@ _HEAD_BYTES = 2**21 + 2**16
 """Covers the sample from which a CSV header is detected, also in UTF-16."""
 _ARROW_TAIL_BYTES = 2**20
 _METADATA_REQUEST_BYTES = 2**14
+_MAX_CALL_BYTES = 8 * 2**20
+"""Of one local system call, so that its timeout measures progress."""
 _NO_OBSERVER = ReadObserver()
 
 
@@ -104,6 +108,10 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """Return an equal file whose reads raise `InputError` unless they match `checksums`."""
         return msgspec.structs.replace(self, observer=replace(self.observer, checksums=checksums))
 
+    def limit_read_time(self, timer: ReadTimer) -> "DataFile":
+        """Return an equal file whose system calls run under `timer`. An object store has its own timeouts."""
+        return msgspec.structs.replace(self, observer=replace(self.observer, timer=timer)) if self.is_local else self
+
     def buffer_ends(self) -> "DataFile":
         """Return an equivalent file whose CSV or Arrow schema can be read repeatedly without a request."""
         if self.is_local or self.head:
@@ -116,13 +124,19 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
         """Yield the bytes in the non-empty `range(start, stop)`, with one request."""
         if checksums := self.observer.checksums:
-            blocks = self.store.read_blocks(self, *checksums.expand_range(start, stop))
-            blocks = checksums.verify_blocks(blocks, start, stop)
+            blocks = checksums.verify_blocks(
+                self._read_stored_blocks(*checksums.expand_range(start, stop)), start, stop
+            )
         else:
-            blocks = self.store.read_blocks(self, start, stop)
+            blocks = self._read_stored_blocks(start, stop)
         for block in blocks:
             self.observer.record_read(start, block)
             start += len(block)
+            yield block
+
+    def _read_stored_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
+        blocks = self.store.read_blocks(self, start, stop)
+        while (block := self.observer.run_call(partial(next, blocks, None))) is not None:
             yield block
 
     def open_input(self) -> pa.NativeFile:
@@ -156,7 +170,7 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         """
         if self.has_etag or self.metadata:  # A table never rewrites a file.
             return
-        current = self.store.find_file(self.path)
+        current = self.observer.run_call(partial(self.store.find_file, self.path))
         if current is None and self.is_local and os.path.islink(self.path.encode()):
             raise DataUnavailableError("it is a symbolic link whose target does not exist")
         # An object store may list milliseconds, but it states whole seconds for one object.
@@ -174,10 +188,12 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
 class LocalInput(PositionedInput):
     """`read_range` takes one system call, whereas each call through Arrow also releases the GIL."""
 
+    alignment_bytes = 1
+
     def __init__(self, file: DataFile, flags: int = 0) -> None:
         super().__init__(file.size)
         self._file, self._descriptor = file, -1
-        self._descriptor = os.open(file.path.encode(), os.O_RDONLY | flags)
+        self._descriptor = file.observer.run_call(partial(os.open, file.path.encode(), os.O_RDONLY | flags), os.close)
 
     def close(self) -> None:
         descriptor, self._descriptor = self._descriptor, -1
@@ -199,10 +215,22 @@ class LocalInput(PositionedInput):
         """Parquet pages are released once they are decoded, so their buffers are pooled."""
         is_pooled = self._file.format is FileFormat.PARQUET
         content = allocate_buffer(stop - start).data if is_pooled else memoryview(pa.allocate_buffer(stop - start))
+        return self._fill_buffer(content, start)
+
+    def _fill_buffer(self, content: memoryview, start: int) -> memoryview:
+        """Return the part of `content` that the file has filled from the offset `start`."""
         total_count = 0
-        while total_count < len(content) and (
-            read_count := os.preadv(self._descriptor, [content[total_count:]], start + total_count)
-        ):
+        while total_count < len(content) and not total_count % self.alignment_bytes:
+            read_block = partial(
+                os.preadv, self._descriptor, [content[total_count:][:_MAX_CALL_BYTES]], start + total_count
+            )
+            try:
+                read_count = self._file.observer.run_call(read_block)
+            except TimeoutError:
+                release_pages(content)
+                raise
+            if not read_count:
+                break
             total_count += read_count
         return content[:total_count]
 

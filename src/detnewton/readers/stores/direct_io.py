@@ -6,6 +6,7 @@ them. See journal/decisions/split-loading.md.
 
 import os
 import random
+from functools import partial
 
 import msgspec
 import pyarrow as pa
@@ -31,12 +32,13 @@ class _DirectFile(DataFile, frozen=True):
 
 
 class _DirectInput(LocalInput):
+    alignment_bytes = _ALIGNMENT_BYTES
+
     def _read_unobserved_range(self, start: int, stop: int) -> memoryview:
         """The offset, the length and the memory must all be aligned."""
         skipped_count = start % _ALIGNMENT_BYTES
         buffer = allocate_buffer(-(-(skipped_count + stop - start) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES)
-        read_count = os.preadv(self._descriptor, [buffer.data], start - skipped_count)
-        return buffer.data[skipped_count:read_count][: stop - start]
+        return self._fill_buffer(buffer.data, start - skipped_count)[skipped_count:][: stop - start]
 
 
 def bypass_page_cache(file: DataFile) -> DataFile:
@@ -44,7 +46,7 @@ def bypass_page_cache(file: DataFile) -> DataFile:
     if not file.is_local or file.size < _MIN_FILE_BYTES:
         return file
     try:
-        if _is_cached(file):
+        if file.observer.run_call(partial(_is_cached, file)):
             return file
         with _DirectInput(file.hash_reads(None), os.O_DIRECT) as source:
             source.read_range(0, 1)

@@ -11,6 +11,7 @@ import xxhash
 from detnewton.formats.block_lists import HASH_PAGE_BYTES, HashBlock, find_hash_pages
 from detnewton.formats.fingerprints import PAGED_PREFIX, format_fingerprint
 from detnewton.readers.stores.chunk_checksums import ChunkChecksums
+from detnewton.readers.stores.read_timeouts import ReadTimer, Result
 
 _HASH_BYTES = 8
 
@@ -145,10 +146,15 @@ class ReadObserver:
     count_bytes: Callable[[int], object] | None = field(default=None, compare=False)
     page_hashes: PageHashes | None = field(default=None, compare=False)
     checksums: ChunkChecksums | None = field(default=None, compare=False)
+    timer: ReadTimer | None = field(default=None, compare=False)
 
     @property
     def is_active(self) -> bool:
-        return bool(self.count_bytes or self.page_hashes or self.checksums)
+        return bool(self.count_bytes or self.page_hashes or self.checksums or self.timer)
+
+    def run_call(self, call: Callable[[], Result], release: Callable[[Result], object] = lambda _: None) -> Result:
+        """See `ReadTimer.run_call`."""
+        return self.timer.run_call(call, release) if self.timer else call()
 
     def record_read(self, offset: int, content: memoryview) -> None:
         if self.count_bytes:
