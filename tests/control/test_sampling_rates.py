@@ -10,6 +10,7 @@ from detnewton.control.snapshots import find_rate_conflicts, select_backtest_rat
 from detnewton.errors import InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.legacy.release_0_5 import upgrade_state
+from detnewton.validation.ledger import ValidationResult
 from tests.control.world import ROUND, World
 
 
@@ -83,6 +84,15 @@ def test_snapshots_whose_correcting_column_the_request_omits_are_skipped(role):
     assert world.finish() and list_skipped_hours(world) == [0, 1, 2]
     request = world.build_request("hour-5", "default", negative_sampling_rate=0.1, **{role: "correction"})
     assert find_rate_conflicts(world.state, request, {f"hour-{hour}": hour for hour in range(5)}) == {}
+
+
+def test_resubmission_without_the_weight_skips_the_unrecorded_snapshots_in_later_windows_too():
+    world = publish_rates(("default", 4, 0.1), weight="w")
+    retrain_id = submit_rate(world, "default", 4, 0.1)
+    causes = find_rate_conflicts(world.state, world.state.retrains[retrain_id].request, {"hour-2": 2, "hour-3": 3})
+    verdicts = {name: ValidationResult("key", cause) for name, cause in causes.items()}
+    world.apply(commands.SkipSnapshots(retrain_id, 1, verdicts, False, None, world.list_files("hour-4")))
+    assert world.finish() and list_skipped_hours(world) == [0, 1, 2, 3]
 
 
 def test_rejected_request_with_an_offset_skips_no_snapshot():

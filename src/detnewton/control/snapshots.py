@@ -52,19 +52,22 @@ def find_rate_conflicts(state: ClusterState, request: TrainingRequest, times: Ma
     return causes
 
 
+def list_omitted_columns(sampling: Sampling, settings: TrainingSettings) -> list[str]:
+    """Return the weight and the offset of `sampling`, unless `settings` have the same."""
+    pairs = zip(sampling.columns[1:], Sampling.from_settings(settings).columns[1:], strict=True)
+    return [column for column, own in pairs if column and fold_name(column) != fold_name(own or "")]
+
+
 def _find_omitted_corrections(
     state: ClusterState, request: TrainingRequest, times: Mapping[str, int]
 ) -> dict[str, str]:
     """A weight or an offset with which the model has trained on a snapshot may have corrected for its sampling."""
-    own_names = [fold_name(column or "") for column in Sampling.from_settings(request.settings).columns[1:]]
-    omitted_columns: dict[str, list[str]] = {
-        name: [x for x, own in zip(item.columns[1:], own_names, strict=True) if x and fold_name(x) != own]
-        for name, record in state.get_model(request.model).snapshots.items()
-        if (item := record.sampling)
-    }
-    omitted_columns[request.snapshot.name], causes = [], {}
+    samplings = _get_samplings(state.get_model(request.model).snapshots)
+    omitted_columns = {name: list_omitted_columns(item, request.settings) for name, item in samplings.items()}
+    omitted_columns.setdefault(request.snapshot.name, [])
     if not any(omitted_columns.values()):
         return {}
+    causes = {}
     for name, neighbors in _find_neighbors(state, request, omitted_columns, times).items():
         if other := next(filter(omitted_columns.get, neighbors), None):
             subject = "it was" if other == name else f"its sampling is unknown, and {other!r} was"
