@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from testing.commands import run_command
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain
 from tests.datasets.rows import encode_table, train_model, write_files
 from tests.model.training import run_single_replica, write_frames
@@ -130,3 +131,12 @@ def test_each_retrain_of_a_window_finds_the_type_of_its_unsampled_file(tmp_path)
     assert results == [("text", 2), ("number", 2), ("number", 2), ("text", 2)]
     audit = run_command("audit", "--state-directory", tmp_path / "state")
     assert audit.returncode == 0, audit.stderr
+
+
+@expect_known_issue("the cells equal those of padded text without an annotation")
+def test_text_file_does_not_merge_packed_ids_that_spell_padded_text(tmp_path):
+    columns = pa.array([b"A ", b" A", b"\x01\x02"] * 100, pa.binary(2)), pa.array(["ab"] * 30)
+    tables = (pa.table({"ad": cells, "label": np.arange(len(cells)) % 2}) for cells in columns)
+    write_files(tmp_path / "data", {f"{index}.parquet": encode_table(rows) for index, rows in enumerate(tables)})
+    id_count = len(train_model(tmp_path, tmp_path / "data", "--ids", "ad").get_id_arrays()["ad"][0])
+    check_expectation(id_count == 4, id_count)

@@ -108,7 +108,12 @@ def test_padded_binary_text_is_text_beside_blank_unpadded_and_rare_cells(tmp_pat
     assert scores[0] == scores[2] < scores[1] == scores[3] == pytest.approx(0.5, abs=0.02)
 
 
-EQUAL_TEXTS = [["US ", "US", " US", "US\0\0", "US \0"], ["7.0", "7", "7.00 "], ["True", "true "], ["   ", "", "NULL"]]
+EQUAL_TEXTS = [
+    ["US ", "US", " US", "US\0\0", "US \0", "US \0\0"],
+    ["7.0", "7", "7.00 "],
+    ["True", "true "],
+    ["   ", "", "NULL"],
+]
 
 
 @pytest.mark.parametrize("cross", [None, ("code:x",)])
@@ -130,6 +135,24 @@ def test_other_categories_do_not_change_which_binary_texts_are_equal(tmp_path, o
         np.testing.assert_allclose(load_skops(model, tmp_path)(frame), scores)
         is_listed = [not cell.startswith("US") or "\0" not in cell for cell in frame["code"]]
         np.testing.assert_allclose(load_onnx(model, tmp_path)(frame), np.where(is_listed, scores, np.nan))
+
+
+@pytest.mark.parametrize("cross", [None, ("code:x",)])
+@pytest.mark.parametrize("width", [1, 4, 8])
+def test_packed_zero_is_not_missing(tmp_path, width, cross):
+    pq.write_table(build_rows(cells := [bytes(width), (1).to_bytes(width, "little"), None]), tmp_path / "rows.parquet")
+    scores = train_model(tmp_path, categorical=("code",), cross=cross).predict_proba({"code": cells, "x": [0] * 3})
+    np.testing.assert_allclose(scores, CLICK_RATES, atol=0.02)
+
+
+@pytest.mark.parametrize(
+    "other_cell", [b"MX", pytest.param(b"M\x1a\0X", marks=expect_known_issue("the cell equals a packed 0"))]
+)
+def test_text_of_only_nuls_is_missing(tmp_path, other_cell):
+    pq.write_table(build_rows([bytes(4), b"US \0\0", other_cell]), tmp_path / "rows.parquet")
+    scores = train_model(tmp_path, categorical=("code",)).predict_proba({"code": [None, "US"], "x": [0] * 2})
+    assert scores[1] == pytest.approx(CLICK_RATES[1], abs=0.02)
+    check_expectation(scores[0] == pytest.approx(CLICK_RATES[0], abs=0.02), scores)
 
 
 @pytest.mark.parametrize(("byte_order", "width"), [("little", 4), ("little", 8), ("big", 4), ("big", 8)])

@@ -30,11 +30,13 @@ _CONTROLS = r"\x00-\x08\x0e-\x1f"
 _SPACES = r"\t-\r" + "".join(character for character in PADDING_CHARACTERS if character >= " ")
 _GRAPHIC = f"[^{_CONTROLS}{_SPACES}]"
 TEXT_CELL = re.compile(
-    rf"(?:[{_SPACES}]*{_GRAPHIC}[^{_CONTROLS}]*\x00?|{_GRAPHIC}(?:[^{_CONTROLS}]*{_GRAPHIC})?\x00+| *|\x00*)"
+    rf"(?:[{_SPACES}]*{_GRAPHIC}[^{_CONTROLS}]*\x00?|{_GRAPHIC}(?:[^{_CONTROLS}]*{_GRAPHIC})?\x00+| *"
+    # A backslash may begin the escape of a single byte.
+    rf"|[{_SPACES}]*[^{_CONTROLS}{_SPACES}\\][{_SPACES}]*{_GRAPHIC}[^{_CONTROLS}]*\x00+)"
 )
-"""A whole binary cell that is text: it has no control character, except for a terminating NUL or padding of only NULs.
+"""A whole binary cell that is text: it has no control character, except for trailing NULs. Valid for `re` and RE2.
 
-The pattern is valid for both `re` and RE2.
+Only NULs, and one character with a space and several NULs, are no text, because they are small packed integers.
 """
 _BOOLEAN_LITERALS = {"false": "0", "true": "1"}
 _BOOLEAN_PAIRS = {"yes", "no"}, {"y", "n"}, {"t", "f"}

@@ -106,9 +106,12 @@ class ProfileSum:
         self.sample_sum.add_samples(other.sample_sum.samples)
 
     def _has_binary_categories(self, name: str) -> bool:
-        """Some writers store text as binary, so only a category that cannot be text counts, and no rare one."""
+        """Some writers store text as binary, so only a category that cannot be text counts, and no rare one.
+
+        A cell of only NULs may be blank text.
+        """
         spellings = (spelling for spelling, count in self._counts[name].items() if count >= MIN_CATEGORY_ROW_COUNT)
-        return name in self._binary_columns and not all(map(TEXT_CELL.fullmatch, spellings))
+        return name in self._binary_columns and any(s.strip("\0") and not TEXT_CELL.fullmatch(s) for s in spellings)
 
     def build_encoding(
         self, column_names: list[str], allows_missing: bool, allows_exact_types: bool = True
