@@ -14,4 +14,4 @@ of `hour-3` after a revert from a bad `hour-30`, which must not undo the revert,
 **Test.** `test_each_new_snapshot_below_an_unpublished_name_is_submitted_once` and the next two in `tests/nodes/coordinator/test_discovery_watermark.py`.
 
 **Cost.** After a rejection, the schedule also tries each skipped snapshot between that one and the one in service, newest first, until one is published.
-Before a model's first publication, that is every snapshot of the series, one for each due time.
+Before a model's first publication, that is every snapshot of the series, one for each due time, unless an operator has cancelled the last retrain.

@@ -20,7 +20,7 @@ from detnewton.formats.file_summaries import (
 def describe_earlier_files(record: SnapshotRecord, retrain: Retrain, files: FileSet, now: float) -> str | None:
     """Return why `retrain` waits, if its snapshot has a file of an earlier time. `record` has the retrain's time."""
     name = retrain.request.snapshot.name
-    summaries = _omit_constant_markers(record, files.file_summaries.get(name, {}))
+    summaries = files.file_summaries.get(name, {})
     # A request that follows the rewrite declares it a correction.
     unrequested = {site: item for site, item in summaries.items() if item.newest_time_ns / 1e9 > retrain.requested_at}
     if cause := _describe_later_cycle(record, name, retrain.request.pattern, unrequested):
@@ -58,7 +58,6 @@ def describe_other_cycle(
 ) -> str | None:
     """Return why a window skips the older snapshot `name` of `logical_time`, whose snapshot key is `key`."""
     record = model.snapshots.get(name, SnapshotRecord())
-    summaries = _omit_constant_markers(record, summaries)
     sites = {site for site, other in _find_overlaps(record, summaries).items() if other.logical_time != logical_time}
     if not record.file_summaries and record.time:  # Release 0.5.0 has recorded only the keys.
         is_current = key == record.key and record.time.value == logical_time
@@ -68,22 +67,6 @@ def describe_other_cycle(
     return _describe_later_cycle(record, name, pattern, summaries) or _describe_early_writes(
         name, pattern, summaries, now
     )
-
-
-def _omit_constant_markers(record: SnapshotRecord, summaries: Mapping[str, FileSummary]) -> dict[str, FileSummary]:
-    """An optional marker that was already older than all the recorded files is none that the writer rewrites."""
-
-    def is_constant(item: FileSummary, recorded: FileSummary) -> bool:
-        return (
-            item.is_marker_optional and item.has_same_marker(recorded) and item.marker_time_ns < recorded.oldest_time_ns
-        )
-
-    return {
-        site: replace(item, marker_key=None, marker_time_ns=0)
-        if (recorded := record.file_summaries.get(site)) and is_constant(item, recorded)
-        else item
-        for site, item in summaries.items()
-    }
 
 
 def _describe_later_cycle(
@@ -133,9 +116,8 @@ def record_new_sites(draft: StateDraft, retrain: Retrain, files: FileSet) -> Non
     """
     model_name, name = retrain.request.model, retrain.request.snapshot.name
     record, summaries = draft.state.get_model(model_name).snapshots[name], files.file_summaries.get(name, {})
-    compared = _omit_constant_markers(record, summaries)
-    excluded_sites = _list_early_sites(retrain.request.pattern, compared, draft.now)
-    excluded_sites.update(_list_earlier_sites(record, compared))
+    excluded_sites = _list_early_sites(retrain.request.pattern, summaries, draft.now)
+    excluded_sites.update(_list_earlier_sites(record, summaries))
     for site, recorded in record.file_summaries.items():
         if (item := summaries.get(site)) and recorded.logical_time == item.logical_time:
             is_correction = recorded.may_share_file(item) and recorded.marker_key != item.marker_key

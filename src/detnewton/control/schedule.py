@@ -150,8 +150,10 @@ def is_blocking_snapshot(state: ClusterState, model_name: str, discovery: Discov
     is_queued = any(not snapshot.is_newer_than(item.request.snapshot) for item in state.list_publishing(model_name))
     if snapshot.name not in model.snapshots or is_queued:
         return False
-    is_above_served = model.publication is None or snapshot.is_newer_than(model.publication.snapshot)
-    return is_above_served and _is_known_snapshot(state, model_name, snapshot)
+    if model.publication is None:  # A cancellation asks for no first model of an older snapshot.
+        last = state.retrains.get(model.schedule.last_retrain_id or "")
+        return not (last and last.is_cancelled) and _is_known_snapshot(state, model_name, snapshot)
+    return snapshot.is_newer_than(model.publication.snapshot) and _is_known_snapshot(state, model_name, snapshot)
 
 
 def fire_schedule(draft: StateDraft, command: FireSchedule) -> None:

@@ -146,3 +146,12 @@ def test_reset_watermark_command_lets_the_schedule_continue_below_a_misnamed_sna
     result = run_command("model", "reset-watermark", "--state-directory", cluster.state_directory)
     assert result.returncode == 0, result.stderr
     assert client.wait_for_model(reverted.version, timeout_seconds=60).snapshot == "hour-2"
+
+
+async def test_cancelled_first_retrain_is_followed_by_no_older_snapshot(deployment):
+    async with run_idle_leader(deployment.config) as term:
+        for name in ("hour-4", "hour-5"):
+            deployment.write_snapshot(name)
+        assert await run_schedule(term) == (["hour-5"], "")
+        await operations.cancel_retrain(term, term.state.list_unfinished()[0].id, term.state.revision)
+        assert await run_schedule(term, 10) == ([], "")

@@ -224,3 +224,17 @@ async def test_slow_listing_of_a_repetition_does_not_undo_a_later_correction(lea
     async with asyncio.timeout(30):
         await leader.submit_retrain()
     assert leader.term.state.retrains[retrain_id].attempt.files.file_count == 1
+
+
+@pytest.mark.parametrize(
+    ("hour", "is_confirmed_first", "expected"), [(1, True, True), (1, False, False), (2, True, False)]
+)
+async def test_final_check_accepts_only_a_rewrite_of_a_confirmed_older_snapshot(
+    leader, tmp_path, hour, is_confirmed_first, expected
+):
+    async with leader.watch_files() as watcher:
+        watcher.request_check()
+        assert not is_confirmed_first or await watcher.wait_until_confirmed()
+        (tmp_path / f"hour-{hour}/a.parquet").write_text("corrected rows")
+        watcher.request_check(covers_older=False)
+        assert await watcher.wait_until_confirmed() == expected

@@ -134,9 +134,8 @@ async def test_new_leader_neither_lists_nor_plans_unchanged_snapshots(cluster, m
     assert set(cluster.listed_names) == set(cluster.planned_names) == {"hour-5", "hour-3"}
 
 
-@pytest.mark.parametrize("hour", [2, 1], ids=["newest", "older"])
-async def test_correction_during_the_last_round_is_published(cluster, monkeypatch, hour):
-    build_commit, corrected_hours = MachineDriver.build_commit, []
+async def test_correction_during_the_last_round_is_published(cluster, monkeypatch):
+    build_commit, corrected_hours, hour = MachineDriver.build_commit, [], 2
 
     async def correct_files(driver):
         draft = await build_commit(driver)
@@ -144,7 +143,6 @@ async def test_correction_during_the_last_round_is_published(cluster, monkeypatc
             [runner] = cluster.leader._runners.values()
             assert await asyncio.wait_for(runner._files.wait_until_confirmed(), 60)
             write_file(cluster.root, hour, 0, row_count=2000)
-            (cluster.root / f"hour-{hour}/_manifest.json").unlink(missing_ok=True)
             corrected_hours.append(hour)
         return draft
 

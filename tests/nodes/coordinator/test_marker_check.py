@@ -35,7 +35,7 @@ class Pool:
 
     def __init__(self, root, markers=("_SUCCESS",), sites=()):
         self.root, self.sites, self.workers, self.responders = root, sites, [], {}
-        self.check = MarkerCheck(self)
+        self.check, self.silent_names = MarkerCheck(self), set()
         for directory in (root / "leader" / site / f"hour-{hour}" for site in sites or [""] for hour in (1, 2)):
             directory.mkdir(parents=True)
             for name in (*(f"part-{index}.parquet" for index in range(4)), *markers):
@@ -56,6 +56,9 @@ class Pool:
 
     def get_workers(self):
         return self.workers
+
+    def is_silent(self, name):
+        return name in self.silent_names
 
     def send_listing_request(self, request):
         if responder := self.responders.get(request.worker):
@@ -144,6 +147,49 @@ async def test_objection_stands_while_its_workers_are_disconnected(tmp_path):
     pool.workers = workers
     (tmp_path / "worker-0" / MARKER).touch()
     await pool.check_markers()
+
+
+async def test_objection_stands_while_its_worker_is_paused_and_ends_when_it_has_left(tmp_path):
+    pool = Pool(tmp_path)
+    pool.add_worker(MARKER)
+    pool.add_worker(is_private=True)
+    for pool.silent_names in (set(), {"worker-0"}):
+        with pytest.raises(IncompleteSnapshotError):
+            await pool.check_markers()
+    del pool.workers[0]
+    await pool.check_markers()
+
+
+async def test_abstentions_do_not_shorten_the_wait_for_a_voter(tmp_path, monkeypatch):
+    monkeypatch.setattr(marker_check, "STRAGGLER_TIMEOUT_SECONDS", 0)
+    pool, requests = Pool(tmp_path), []
+    pool.add_worker(MARKER)
+    pool.add_worker(is_private=True)
+    responder, pool.responders["worker-0"] = pool.responders["worker-0"], SimpleNamespace(set_request=requests.append)
+    check = asyncio.create_task(pool.check_markers())
+    await wait_until_async(lambda: check.done() or any(poll.votes for poll in pool.check._polls.values()))
+    responder.set_request(*requests)
+    with pytest.raises(IncompleteSnapshotError):
+        await check
+
+
+async def test_departed_site_does_not_block_its_snapshot(tmp_path):
+    pool = Pool(tmp_path, sites=("east", "west"))
+    pool.add_worker(f"east/{MARKER}")
+    pool.add_worker(site="west")
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
+    del pool.workers[0]
+    await pool.check_markers()
+
+
+async def test_paused_voter_does_not_block_workers_of_the_old_release(tmp_path, monkeypatch):
+    monkeypatch.setattr(marker_check, "ANSWER_TIMEOUT_SECONDS", 0.01)
+    pool = Pool(tmp_path)
+    pool.add_worker()
+    pool.add_worker(has_old_release=True)
+    pool.responders.clear()
+    assert await pool.check_markers() is None
 
 
 async def test_silent_workers_confirm_nothing(tmp_path, monkeypatch):

@@ -216,15 +216,7 @@ async def test_latest_is_published_if_the_sites_rewrite_it_at_alternate_due_time
 
 @pytest.mark.parametrize(
     "markers",
-    [
-        (),
-        pytest.param(
-            ("_SUCCESS",),
-            marks=expect_known_issue(
-                "in its second cycle, a writer that rewrites its marker last gives the same listing"
-            ),
-        ),
-    ],
+    [(), pytest.param(("_SUCCESS",), marks=expect_known_issue("a marker is compared even if it is optional"))],
 )
 def test_unchanged_optional_marker_does_not_block_latest(start_cluster, tmp_path, markers):
     write_columns(path := tmp_path / "data/latest/part.parquet", build_columns(seed=0))
@@ -298,20 +290,11 @@ async def test_window_skips_a_snapshot_that_was_rewritten_in_its_next_period(pip
     assert [int(snapshot.catalog.snapshot[-2:]) for snapshot in listing.snapshots] == expected
 
 
-@pytest.mark.parametrize("pattern", ["latest", "hour=%H"])
-@pytest.mark.parametrize("requires_marker", [False, True])
-async def test_optional_marker_that_predates_an_accepted_cycle_blocks_no_later_one(tmp_path, pattern, requires_marker):
-    pipeline = Pipeline(tmp_path, pattern, require_marker=requires_marker)
-    leader = pipeline.leader
-
-    async def write_cycle(hour, markers=(), **options):
-        leader.now = compute_unix_time(hour + 1)
-        pipeline.write_files(hour, time=leader.now, markers=markers)
-        await leader.submit_request(format_name(pattern, hour), hour, **options)
-        return bool(await leader.publish_windows())
-
-    assert await write_cycle(5, ["_SUCCESS"]) and not await write_cycle(29)
-    assert await write_cycle(29, allows_older=True)
-    assert [await write_cycle(hour) for hour in (53, 77)] == [not requires_marker] * 2
-    assert not await pipeline.is_published(101)
-    assert await write_cycle(125, ["_SUCCESS"]) and not await write_cycle(149)
+async def test_old_optional_marker_completes_no_half_written_cycle(tmp_path):
+    pipeline = Pipeline(tmp_path, "latest", require_marker=False)
+    pipeline.write_files(0, indices=())
+    pipeline.write_files(0, markers=())
+    assert await pipeline.is_published(0)
+    pipeline.write_files(1, markers=())
+    (tmp_path / "east/latest/_temporary").mkdir()
+    assert not await pipeline.is_published(1)

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import uuid
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -21,7 +20,7 @@ MAX_VOTER_COUNT = 15
 MAX_SAMPLED_FILE_COUNT = 9
 ANSWER_TIMEOUT_SECONDS = 3.0
 STRAGGLER_TIMEOUT_SECONDS = 0.25
-"""The wait for the other voters once half have answered."""
+"""The wait for the other voters once half of those that have not abstained have voted."""
 
 
 @dataclass
@@ -33,26 +32,16 @@ class _Poll:
     has_half: asyncio.Event = field(default_factory=asyncio.Event)
     is_decided: asyncio.Event = field(default_factory=asyncio.Event)
 
-    def count_votes(self, snapshot: str) -> Counter[bool | None]:
-        return Counter(votes.get(snapshot) for votes in self.votes.values())
-
-    def describe_objection(self, snapshot: str, marker: str) -> str | None:
-        if (counts := self.count_votes(snapshot))[False] <= counts[True]:
-            return None
-        worker = min(worker for worker, votes in self.votes.items() if votes.get(snapshot) is False)
-        return (
-            f"snapshot {snapshot!r} has its {marker} file on the leading replica, but not on {counts[False]} of the "
-            f"{counts[False] + counts[True]} checked workers that have its files (first: {worker!r}), so a mount is "
-            "stale; a worker with its own copies needs that file or --data-directory"
-        )
+    def list_workers(self, snapshot: str, vote: bool) -> set[str]:
+        return {worker for worker, votes in self.votes.items() if votes.get(snapshot) is vote}
 
     def add_report(self, report: ListingReport) -> None:
         self.votes[report.worker] = report.marker_votes
         awaited_count = self.voter_count - len(self.votes)
-        if awaited_count <= len(self.votes):
+        if awaited_count <= sum(map(bool, self.votes.values())):
             self.has_half.set()
-        counts = map(self.count_votes, self.snapshots)
-        if not awaited_count or all(item[True] >= item[False] + awaited_count for item in counts):
+        margins = (len(self.list_workers(name, True)) - len(self.list_workers(name, False)) for name in self.snapshots)
+        if not awaited_count or min(margins) >= awaited_count:
             self.is_decided.set()
 
 
@@ -61,8 +50,8 @@ class MarkerCheck:
         self._hub = hub
         self._polls: dict[str, _Poll] = {}
         """By `ListingRequest.check_id`."""
-        self._objections: dict[tuple[str | None, str, str], str] = {}
-        """By site, snapshot and marker. Each stands while no worker of that root answers."""
+        self._objectors: dict[tuple[str | None, str, str], set[str]] = {}
+        """By site, snapshot and marker: the workers that lacked it in their last answers, if they were the majority."""
 
     def add_report(self, report: ListingReport) -> None:
         if poll := self._polls.get(report.check_id):
@@ -71,7 +60,7 @@ class MarkerCheck:
     async def check_markers(self, location: DataLocation, marker: str, snapshots: Sequence[Snapshot]) -> None:
         """Raise `IncompleteSnapshotError` if most workers that have a marked snapshot's files lack its `marker`.
 
-        Raise `DataUnavailableError` if workers are connected, and none answers. They answer only under an assignment.
+        Raise `DataUnavailableError` if all workers can vote, and none answers. They answer only under an assignment.
         """
         marked = [item for item in snapshots if item.is_marked and not item.catalog.has_declared_files]
         if not (marked and location.is_local):  # An object store shows every node the same files.
@@ -80,13 +69,24 @@ class MarkerCheck:
         polls = await asyncio.gather(*(self._poll_workers(location, marker, marked, site) for site in sites))
         for site, poll in zip(sites, polls, strict=True):
             for name in poll.snapshots:
-                if poll.votes:
-                    self._objections.pop((site, name, marker), None)
-                if objection := poll.describe_objection(name, marker) or self._objections.get((site, name, marker)):
-                    self._objections[site, name, marker] = objection
-                    raise IncompleteSnapshotError(objection)
-        if any(poll.voter_count for poll in polls) and not any(poll.votes for poll in polls):
+                self._check_votes(poll, site, name, marker)
+        is_unanswered = any(poll.voter_count for poll in polls) and not any(poll.votes for poll in polls)
+        if is_unanswered and not any(worker.has_old_release for worker in self._hub.get_workers()):
             raise DataUnavailableError(f"no worker has checked its {marker} file within {ANSWER_TIMEOUT_SECONDS:.0f} s")
+
+    def _check_votes(self, poll: _Poll, site: str | None, snapshot: str, marker: str) -> None:
+        """A worker's objection stands until it answers again, or it has left while others are connected."""
+        objectors = self._objectors.pop((site, snapshot, marker), set()) - poll.votes.keys()
+        if objectors and (workers := self._hub.get_workers()):
+            objectors &= {worker.identity.name for worker in workers}
+        objectors |= poll.list_workers(snapshot, False)
+        if len(objectors) > (marked_count := len(poll.list_workers(snapshot, True))):
+            self._objectors[site, snapshot, marker] = objectors
+            raise IncompleteSnapshotError(
+                f"snapshot {snapshot!r} has its {marker} file on the leading replica, but not on {len(objectors)} of "
+                f"the {len(objectors) + marked_count} checked workers that have its files (first: {min(objectors)!r}), "
+                "so a mount is stale; a worker with its own copies needs that file or --data-directory"
+            )
 
     async def _poll_workers(
         self, location: DataLocation, marker: str, snapshots: list[Snapshot], site: str | None
@@ -107,6 +107,7 @@ class MarkerCheck:
     def _select_voters(self, location: DataLocation, site: str | None) -> list[str]:
         identities = (worker.identity for worker in self._hub.get_workers() if not worker.has_old_release)
         names = (x.name for x in identities if site in (None, x.site) and x.site not in location.suspended_sites)
+        names = (name for name in names if not self._hub.is_silent(name))
         return sorted(names, key=lambda name: compute_digest(name.encode()))[:MAX_VOTER_COUNT]
 
 

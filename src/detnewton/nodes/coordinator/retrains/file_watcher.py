@@ -60,6 +60,10 @@ class FileWatcher:
         self._retrain = retrain
         self._is_check_requested = asyncio.Event()
         self._request_count = 0
+        self._window_request_count = 0
+        """`_request_count` at the last request that covers the older snapshots."""
+        self._matched_request_count = 0
+        """`_request_count` at the start of the last listing that found the whole window unchanged."""
         self._deleted_files: list[FileEntry] | None = None
         """The files of the newest snapshot that are gone, if all others are confirmed. Otherwise None."""
         self._results = ChangeNotifier()
@@ -134,9 +138,14 @@ class FileWatcher:
                 await self._check_files()
                 self._results.notify_waiters()
 
-    def request_check(self) -> None:
-        """Revoke the confirmation, so that it needs a later listing. The check runs in the background."""
+    def request_check(self, *, covers_older: bool = True) -> None:
+        """Revoke the confirmation, so that it needs a later listing. The check runs in the background.
+
+        Unless it `covers_older`, older snapshots may change once they are confirmed, or rewrites could starve it.
+        """
         self._request_count += 1
+        if covers_older:
+            self._window_request_count = self._request_count
         self._deleted_files = None
         self._is_check_requested.set()
 
@@ -186,7 +195,12 @@ class FileWatcher:
         request_count = self._request_count
         try:
             current = await self._list_storage()
-            if identify_files(current).digest == self._files.digest or self._has_lost_files(current):
+            is_unchanged = identify_files(current).digest == self._files.digest
+            if is_unchanged:
+                self._matched_request_count = request_count
+            elif 0 < self._window_request_count <= self._matched_request_count < request_count:
+                is_unchanged = _list_digests(current)[0] == _list_digests(self.listing)[0]
+            if is_unchanged or self._has_lost_files(current):
                 await self._term.lister.check_markers(current)
         except DetnewtonError as error:
             self._set_waiting_reason(error)
@@ -194,7 +208,9 @@ class FileWatcher:
                 self._deleted_files = None
             return
         deleted_files: list[FileEntry] | None = []
-        if not self._compare_files(current):
+        if is_unchanged:
+            self.waiting_reason = ""
+        elif not self._compare_files(current):
             self._deleted_files = None  # Revoke the confirmation before other tasks can run.
             deleted_files = await run_in_daemon_thread(_find_deleted_files, self.listing, current)
         self._deleted_files = deleted_files if request_count == self._request_count else None
@@ -264,13 +280,13 @@ class FileWatcher:
         )
 
 
-def _list_older_digests(listing: WindowListing) -> list[tuple[str, dict[str, str]]]:
-    return [(snapshot.catalog.digest, snapshot.catalog.change_digests) for snapshot in listing.snapshots[1:]]
+def _list_digests(listing: WindowListing) -> list[tuple[str, dict[str, str]]]:
+    return [(snapshot.catalog.digest, snapshot.catalog.change_digests) for snapshot in listing.snapshots]
 
 
 def _find_deleted_files(submitted: WindowListing, current: WindowListing) -> list[FileEntry] | None:
     """Return the files that the newest snapshot has lost, or None if the windows differ in any other file."""
     submitted_files, current_files = (set(listing.snapshots[0].files.entries) for listing in (submitted, current))
-    if _list_older_digests(submitted) != _list_older_digests(current) or not current_files < submitted_files:
+    if _list_digests(submitted)[1:] != _list_digests(current)[1:] or not current_files < submitted_files:
         return None
     return list(submitted_files - current_files)

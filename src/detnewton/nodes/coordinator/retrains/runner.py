@@ -342,8 +342,9 @@ class RetrainRunner:
         await self._save_content(decision)
         start_time = time.monotonic()
         draft, seconds = await self._driver.build_commit(), time.monotonic() - start_time
-        is_confirmed = self.is_renewing
-        needs_check = decision.has_new_rows or not (draft.record.outcome is None or self.is_renewing)
+        is_confirmed, needs_check = self.is_renewing, decision.has_new_rows
+        if draft.record.outcome is not None and not (is_confirmed or needs_check):
+            files.request_check(covers_older=False)
         while True:
             async with self._term.lock_writes(self.retrain.target):
                 version = await self._term.log.get_next_version()

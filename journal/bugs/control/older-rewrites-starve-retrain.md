@@ -1,0 +1,12 @@
+# Rewrites of an older hour starved a long retrain
+
+**Found by** a model that wrote none of the code, testing the [listing after the last round](correction-after-first-round-is-missed.md). The window's older hour was rewritten every 5 s, and an id
+retrain of 11 s was at its fifth attempt after 45 s.
+
+**Cause.** That listing restarted the attempt for a change of any snapshot.
+
+**Fix.** Once a listing since the last read has confirmed the whole window, the final one compares only the newest snapshot. The same retrain was published in its first attempt.
+
+**Test.** `test_final_check_accepts_only_a_rewrite_of_a_confirmed_older_snapshot` in `tests/nodes/coordinator/test_file_watcher.py`.
+
+**Cost.** An older hour's correction during the rounds reaches only the next window. Rewrites of the newest snapshot still restart the retrain each time.
