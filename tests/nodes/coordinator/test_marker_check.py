@@ -153,9 +153,12 @@ async def test_objection_stands_while_its_worker_is_paused_and_ends_when_it_has_
     pool = Pool(tmp_path)
     pool.add_worker(MARKER)
     pool.add_worker(is_private=True)
-    for pool.silent_names in (set(), {"worker-0"}):
-        with pytest.raises(IncompleteSnapshotError):
-            await pool.check_markers()
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
+    pool.silent_names.add("worker-0")
+    del pool.responders["worker-0"]
+    with pytest.raises(IncompleteSnapshotError):
+        await pool.check_markers()
     del pool.workers[0]
     await pool.check_markers()
 
