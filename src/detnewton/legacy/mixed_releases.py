@@ -1,12 +1,14 @@
 """Which requests a node of release 0.5.0 cannot decode, or reads differently."""
 
+from collections.abc import Collection
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import datetime
 from functools import lru_cache
 
 from detnewton.control.state import TrainingRequest
 from detnewton.formats.settings import DataSettings
 from detnewton.model import TYPED_ID_FORMAT_VERSION
+from detnewton.row_filter.tree import iterate_predicates, list_literals
 from detnewton.row_filter.values import convert_to_datetime
 
 
@@ -35,20 +37,49 @@ def _describe_condition_conflict(condition: str) -> str | None:
         # The parser also converts a quoted literal that is compared with a typed one.
         for literal in (cast.find_ancestor(exp.Predicate) or cast).find_all(exp.Literal):
             if literal.is_string and not _is_same_time(literal.this):
-                return (
-                    f"cannot read the time {literal.this[:80]!r} in where, or reads it differently; "
-                    "write it in the form '2026-01-31 08:00:00'"
-                )
+                return _describe_time(literal.this)
+    return None
+
+
+def list_differing_times(settings: DataSettings) -> list[tuple[str, str]]:
+    """Return each column and quoted literal that the releases compare differently if the column holds times."""
+    predicates = iterate_predicates(row_filter) if (row_filter := settings.row_filter) else ()
+    pairs = ((item.column, text) for item in predicates for text in list_literals(item) if isinstance(text, str))
+    return sorted((column, text) for column, text in pairs if _parse_time(text) and not _is_same_time(text))
+
+
+def describe_column_conflict(settings: DataSettings, time_columns: Collection[str] | None) -> str | None:
+    """Return why a worker of release 0.5.0 would select other rows, or refuse intact files.
+
+    `time_columns` is None if the types are unknown. Text columns are far more likely then, as in `month = '2027-03'`,
+    so only a literal counts that such a worker would misread without an error.
+    """
+    for column, text in list_differing_times(settings):
+        if _parse_old_time(text) if time_columns is None else column in time_columns:
+            return _describe_time(text)
+    return None
+
+
+def _describe_time(text: str) -> str:
+    return (
+        f"cannot read the time {text[:80]!r} in where, or reads it differently; "
+        "write it in the form '2026-01-31 08:00:00'"
+    )
+
+
+def _parse_time(text: str) -> datetime | None:
+    with suppress(ValueError):
+        return convert_to_datetime(text)
+    return None
+
+
+def _parse_old_time(text: str) -> datetime | None:
+    with suppress(ValueError):
+        return convert_to_datetime(datetime.fromisoformat(text.strip()))
     return None
 
 
 def _is_same_time(text: str) -> bool:
     """Return whether both releases convert `text` to the same time, or neither converts it."""
-    old_time = new_time = None
-    with suppress(ValueError):
-        old_time = datetime.fromisoformat(text.strip())
-        old_time = old_time if old_time.tzinfo else old_time.replace(tzinfo=UTC)
-    with suppress(ValueError):
-        new_time = convert_to_datetime(text)
     # Only this release takes an empty time for null. DATE keeps the day in the literal's own zone.
-    return bool(text) and str(old_time) == str(new_time)
+    return bool(text) and str(_parse_old_time(text)) == str(_parse_time(text))

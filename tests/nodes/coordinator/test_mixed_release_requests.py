@@ -1,19 +1,25 @@
 """A leader neither stores nor sends a request that a node of release 0.5.0 cannot decode."""
 
+from datetime import datetime
+from functools import partial
 from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
-from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.control.commands import PreloadSnapshot, SetSchedule, SubmitRetrain
 from detnewton.control.errors import ApiError
-from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.datasets.listing import locate_file
+from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec, TrainingSettings
 from detnewton.model.encoding import Encoding, IdColumn, IdField, InputColumn
 from detnewton.model.id_types import IdType
+from detnewton.nodes.coordinator.inputs.window import list_window
 from detnewton.nodes.coordinator.leadership import operations
+from detnewton.nodes.coordinator.retrains import release_conflicts
 from detnewton.nodes.transport.frames import WorkerJoined
 from detnewton.training.retrain.messages import WorkerIdentity
+from testing.shards import write_columns
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import build_request, run_idle_leader, run_replica, submit_snapshot
 from tests.storage.replicas import build_commit
@@ -92,3 +98,24 @@ async def test_preload_is_sent_only_if_every_worker_can_decode_it(deployment, wh
             await term.execute_command(PreloadSnapshot("hour-2"))
             await wait_until_async(lambda: set_preload.called)
             assert bool(set_preload.call_args.args[0]) == is_expected
+
+
+@pytest.mark.parametrize(
+    ("where", "has_files", "expected"),
+    [
+        ("ts >= '2027-03-01T07-15'", True, True),
+        ("TS IN ('2027-03-01', '2027-03-01 07:15:00 UTC')", True, True),
+        ("ts >= '2027-03-01 07:15' AND month = '2027-03'", True, False),
+        ("month = '2027-03-01T07-15'", True, False),
+        ("ts >= '2027-03-01T07-15'", False, True),
+        ("month = '2027-03'", False, False),
+    ],
+)
+async def test_quoted_time_is_a_conflict_only_for_a_column_of_times(tmp_path, monkeypatch, where, has_files, expected):
+    monkeypatch.setattr(release_conflicts, "SCHEMA_TIMEOUT_SECONDS", 60)
+    write_columns(tmp_path / "hour-1/part.parquet", {"ts": [datetime(2027, 3, 1)], "month": ["2027-03"], "label": [1]})
+    (tmp_path / "hour-1/_SUCCESS").touch()
+    spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(where=where))
+    listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
+    files = Mock(listing=listing if has_files else None, locate_file=partial(locate_file, listing.location))
+    assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected

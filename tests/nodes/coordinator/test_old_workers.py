@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from detnewton.formats.catalog import Window
-from detnewton.formats.settings import TimingSettings
+from detnewton.formats.settings import TimingSettings, TrainingSettings
 from detnewton.nodes.coordinator.retrains.drivers import Drivers
 from detnewton.nodes.transport.frames import WorkerJoined
 from detnewton.nodes.transport.registry import Registry
@@ -21,7 +21,7 @@ async def test_id_types_need_the_join_of_every_worker_to_be_of_this_release(name
         join = WorkerJoined("token", name, "site", "process", is_standby=name in names[:index], age_seconds=age_seconds)
         assert registry.add_worker(Mock(), WorkerIdentity(name, "site"), join)
     drivers = Drivers(Mock(get_workers=registry.get_workers), TimingSettings(), Mock())
-    start = RetrainStart(retrain_id="id", spec=Mock(), window=Window(catalogs=[]), epoch=1)
+    start = RetrainStart(retrain_id="id", spec=Mock(settings=TrainingSettings()), window=Window(catalogs=[]), epoch=1)
     machine_type = Mock(side_effect=InterruptedError)
     with drivers.open_driver("default", 0) as driver, pytest.raises(InterruptedError):
         await driver.run(machine_type, start, Mock(take_restored_snapshots=list))

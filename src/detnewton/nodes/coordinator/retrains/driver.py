@@ -18,8 +18,8 @@ from detnewton.formats.registrations import SnapshotRegistration
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
-from detnewton.legacy.mixed_releases import describe_settings_conflict
 from detnewton.nodes.coordinator.retrains.file_watcher import POLL_SECONDS, FileWatcher
+from detnewton.nodes.coordinator.retrains.release_conflicts import find_release_conflict
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.training.retrain.commit import CommitDraft
@@ -174,12 +174,12 @@ class MachineDriver:
             if not start.table_blobs:  # A resumed retrain adopts the tables of its own checkpoint.
                 adopt_table = partial(self._planner.adopt_table, snapshot.catalog, settings, table, worker_count)
                 await asyncio.get_running_loop().run_in_executor(_EXECUTOR, adopt_table)
+        self._release_conflict = await find_release_conflict(start.spec, files)
         start = dataclasses.replace(start, priority=self._priority)
         if any(worker.has_old_release for worker in self._hub.get_workers()):  # Its inventory may follow the plan.
             start = dataclasses.replace(start, window=replace(start.window, supports_id_types=False))
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
-        self._release_conflict = describe_settings_conflict(start.spec.settings)
         if release_error := self._find_release_error():
             raise release_error
         self._suspended_sites = start.spec.suspended_sites
