@@ -82,7 +82,7 @@ class _SliceResult(NamedTuple):
     scoring_sums: np.ndarray | float
 
 
-class _ModelCache:
+class _CurvatureCache:
     """The last request's `CurvatureModel`. Concurrent parts share it, because it has several matrices."""
 
     def __init__(self) -> None:
@@ -116,7 +116,7 @@ class WorkerStep:
         self._hessian_key: tuple[object, ...] = ()
         self._hessian_source: tuple[object, ...] = ()
         self._model: CurvatureModel | None = None
-        self._model_cache = _ModelCache()
+        self._model_cache = _CurvatureCache()
         self._solvers: dict[int, CholeskySolver] = {}
         """Of the estimate from `_model` and `_hessian`, for the last row count."""
         self._served_cache = ServedSumsCache()
