@@ -87,6 +87,11 @@ def fingerprint_holding(file_inventory):
 
 def answer_listing_request(request, assignment, workload, send_message):
     """Report each snapshot as unchanged, after the time that its listing would take. No benchmark changes one."""
+    if request.marker_query:
+        votes = dict.fromkeys(request.marker_query.sampled_paths, True)
+        report = ListingReport(request.worker, request.check_id, "", request.site, None, votes)
+        asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, send_message, report)
+        return
     for count, snapshot in enumerate(request.snapshots, 1):
         digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
         report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
