@@ -56,15 +56,16 @@ def write_files(directory, suffix, row_count=ROW_COUNT):
     return sources
 
 
-def intercept_reads(monkeypatch, intercept):
+def intercept_reads(monkeypatch, intercept, min_byte_count=0):
     """Call `intercept` with the file's index in each `preadv`. Probes read through Arrow, and so pass."""
     preadv = os.preadv
 
-    def read_after_interception(descriptor, *arguments):
+    def read_after_interception(descriptor, buffers, *arguments):
         duplicate = os.dup(descriptor)  # As in the kernel, a blocked call outlives its descriptor.
         try:
-            intercept(int(Path(os.readlink(f"/proc/self/fd/{duplicate}")).stem))
-            return preadv(duplicate, *arguments)
+            if len(buffers[0]) >= min_byte_count:
+                intercept(int(Path(os.readlink(f"/proc/self/fd/{duplicate}")).stem))
+            return preadv(duplicate, buffers, *arguments)
         finally:
             os.close(duplicate)
 
@@ -94,7 +95,7 @@ def test_files_that_hang_after_their_probe_do_not_block_the_other_files(tmp_path
             is_released.wait(120)
 
     sources, is_released = write_files(tmp_path, suffix), threading.Event()
-    intercept_reads(monkeypatch, intercept)
+    intercept_reads(monkeypatch, intercept, min_byte_count=ROW_COUNT)  # Footers are read before the reservation.
     for module in pipeline_module, profiler_module:
         for name in "probe_split", "probe_pages", "check_batch_bytes":
             monkeypatch.setattr(module, name, lambda *_, **__: 0, raising=False)
