@@ -5,7 +5,6 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
-from detnewton.numerics.impression_weight import estimate_impression_weight
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.statistics.row_sample import sample_rows
 from testing.retrains import publish_retrain, run_retrain
@@ -65,39 +64,31 @@ def test_default_id_l2_counts_impressions(start_cluster, tmp_path):
     assert model.ids.l2 == pytest.approx(30 / ROW_COUNT)
 
 
-def test_default_id_l2_counts_the_impressions_of_a_multiplied_sample(start_cluster, tmp_path):
-    (tmp_path / "data").mkdir()
-    cluster = start_cluster(tmp_path / "data", "--workers=2", "--weight=impressions", replica_count=1)
-    frame = aggregate_impressions(generate_impressions(1))
-    write_hour(cluster, 1, frame.assign(impressions=(37.3 * frame.impressions).round()))
-
-    publish_retrain(cluster.client, "hour-1", ids=COLUMN_NAMES)
-    assert cluster.client.get_model("published").ids.l2 == pytest.approx(30 / ROW_COUNT, rel=0.02)
-    model = train_model(tmp_path, tmp_path / "data/hour-1", "--weight", "impressions", "--ids", ",".join(COLUMN_NAMES))
-    assert model.ids.l2 == pytest.approx(30 / ROW_COUNT, rel=0.02)
-
-
-RATE_FORMATS = {
-    "float64": lambda clicks, counts: clicks / counts,
-    "float32": lambda clicks, counts: np.float32(clicks / counts),
-    "6 digits": lambda clicks, counts: [float(f"{rate:g}") for rate in clicks / counts],
-    "3 decimals": lambda clicks, counts: np.round(clicks / counts, 3),
-    "percent": lambda clicks, counts: np.round(100 * clicks / counts, 2) / 100,
-    "smoothed": lambda clicks, counts: (clicks + 1) / (counts + 20),
-    "attributed": lambda clicks, counts: clicks * np.pi / 4 / counts,
-}
-
-
-@pytest.mark.parametrize("min_count", [2, 200, 20_000])
-@pytest.mark.parametrize(
-    ("rate_format", "factor"), [*((name, 1) for name in RATE_FORMATS), ("float64", 2.5), ("float64", 1234.5)]
-)
-def test_only_multiplied_counts_have_an_impression_weight_above_one(rate_format, factor, min_count):
+def generate_ad_rates(min_count, max_count):
     generator = np.random.default_rng(0)
-    counts = generator.integers(min_count, 10 * min_count, 2000)
-    rates = np.array(RATE_FORMATS[rate_format](generator.binomial(counts, 0.04), counts), float)
-    weight = estimate_impression_weight(rates, np.round(1.0 * factor * counts))
-    assert weight == int(factor)
+    ads, counts = generator.integers(100, size=2000), generator.integers(min_count, max_count, 2000)
+    return pd.DataFrame({"ad": ads, "impressions": 1.0 * counts, "label": generator.binomial(counts, 0.2) / counts})
+
+
+def train_default_id_l2(directory, *frames):
+    for index, frame in enumerate(frames):
+        (directory / f"data/shard-{index}").mkdir(parents=True)
+        frame.to_parquet(directory / f"data/shard-{index}/part.parquet", index=False)
+    return train_model(directory, directory / "data", "--weight", "impressions", "--ids", "ad").ids.l2
+
+
+def test_default_id_l2_is_independent_of_the_division_into_files(tmp_path):
+    frame = generate_ad_rates(1, 12)
+    frame["impressions"] = (37.3 * frame.impressions).round()
+    is_moved = frame.label.isin([0, 0.5])
+    expected = train_default_id_l2(tmp_path / "one", frame)
+    assert train_default_id_l2(tmp_path / "two", frame[~is_moved], frame[is_moved]) == pytest.approx(expected)
+
+
+def test_one_rate_with_fractional_clicks_does_not_change_the_default_id_l2(tmp_path):
+    frame = generate_ad_rates(100, 401)
+    frame.loc[0, ["impressions", "label"]] = 400, 1 / 3
+    assert train_default_id_l2(tmp_path, frame) == pytest.approx(30 / frame.impressions.sum())
 
 
 @pytest.mark.parametrize(

@@ -101,6 +101,7 @@ def test_hour_after_a_promotion_of_some_ads_is_published(start_cluster, tmp_path
     check_expectation(status.state == "published", status.reason)
 
 
+@expect_known_issue("one column's mean dominates the comparison")
 def test_rows_stay_in_sample_if_a_few_cells_of_one_column_are_corrected(start_cluster, tmp_path):
     columns = build_columns(100_000, seed=0)
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)

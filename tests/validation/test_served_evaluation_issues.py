@@ -36,7 +36,6 @@ def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, 
         "new rows with the same labels": (build_columns(5000, seed=4) | {"label": columns["label"]}, False),
         "reversed": ({column: values[::-1] for column, values in columns.items()}, True),
         "corrected": ({column: values[25:] for column, values in columns.items()}, True),
-        "corrected columns": (columns | {"x0": columns["x0"] + 1, "x1": columns["x1"].clip(0)}, True),
         "new rows with one equal column": (build_columns(5000, seed=5) | {"x0": columns["x0"]}, False),
         "late labels": (columns | {"label": np.where(np.arange(5000) % 50, columns["label"], 1)}, True),
     }
@@ -44,6 +43,23 @@ def test_replaced_files_are_in_sample_only_if_they_keep_the_rows(start_cluster, 
         write_columns(path, replacement)
         (path.parent / "_SUCCESS").touch()
         assert run_retrain(client, name, publish=False, **settings).served_evaluation.is_in_sample == expected, change
+
+
+@pytest.mark.parametrize("has_numeric_strata", [False, True])
+def test_new_rows_of_a_stratified_sample_are_not_in_sample(start_cluster, tmp_path, has_numeric_strata):
+    indices, path = np.arange(4000), tmp_path / "data/hour-1/part.parquet"
+    labels = 1 * (indices // 16 % 5 == 0)
+    strata = {"country": indices % 4, "position": indices // 4 % 4, "label": labels}
+    settings = {} if has_numeric_strata else {"categorical": ["country", "position"]}
+    first, second = (
+        strata | {name: generator.normal(0.3 * labels) for name in ("x0", "x1")}
+        for generator in map(np.random.default_rng, range(2))
+    )
+    write_columns(path, first)
+    client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
+    publish_retrain(client, "hour-1", **settings)
+    write_columns(path, second)
+    assert not run_retrain(client, "hour-1", publish=False, **settings).served_evaluation.is_in_sample
 
 
 def test_a_large_holdout_does_not_make_new_rows_in_sample(start_cluster, tmp_path):

@@ -21,5 +21,5 @@ Counts of a sample that were multiplied by 100 had the same effect, and a defaul
 
 It missed [a smaller fall of the rows](ninth-of-click-rates-passes.md), [copies](copied-click-rates-pass.md) and [a few heavy rows](heavy-rows-of-click-rates-pass.md).
 
-**Limit.** The default `id_l2` and the checks of click rates assume independent impressions, as they do for single rows. [One factor that is no integer](fractional-factor-lowers-default-id-l2.md)
-is recognized, but counts whose factors differ between rows need an explicit `id_l2`.
+**Limit.** The default `id_l2` and the checks of click rates assume independent impressions, as they do for single rows. So counts that were multiplied by a factor
+that is no integer, or differs between rows, need an explicit `id_l2`.

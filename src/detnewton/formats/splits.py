@@ -120,8 +120,6 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """`RowBlock.has_impression_counts` of any block. It applies to the whole snapshot, since a split may lack rates."""
     uncovered_id_columns: tuple[StoredIdColumn, ...] = ()
     """The declarations that would change an `id_type` of the encoding, of the files that have an id in that column."""
-    impression_weight: int = 1
-    """`SplitRows.estimate_impression_weight`. The lowest of a snapshot's splits with impression counts applies."""
 
     @property
     def selected_row_count(self) -> int:

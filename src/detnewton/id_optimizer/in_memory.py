@@ -20,10 +20,6 @@ class InMemoryIdWorkers:
     def __init__(self, parts: list[list[WeightedRows]], thread_count: int) -> None:
         self._parts, self._thread_count = parts, thread_count
         self._steps = [IdWorkerStep(f"worker-{index:04}", "", thread_count) for index in range(len(parts))]
-        counted = [split for part in parts for split in part if split.rows.has_impression_counts]
-        estimates = [(split.age, split.rows.estimate_impression_weight()) for split in counted]
-        self._impression_weights = dict(sorted(estimates, reverse=True))
-        """By the age of each snapshot with impression counts: the lowest of its splits."""
 
     def collect_inputs(self, state: IdState, vectors: Vectors) -> tuple[RoundInputs, IdSums]:
         task, responses, part_sums = build_id_task(state), [], []
@@ -34,19 +30,13 @@ class InMemoryIdWorkers:
         splits = [split for part in self._parts for split in part]
         row_count = sum(split.rows.training_row_count for split in splits)
         squared_weight_sum = sum(split.decay**2 * split.rows.squared_weight_sum for split in splits)
+        counted_ages = {split.age for split in splits if split.rows.has_impression_counts}
         impression_squares = sum(
-            item.decay**2
-            * (self._impression_weights.get(item.age, 0) * item.rows.moments.weight_sum or item.rows.squared_weight_sum)
+            item.decay**2 * (item.rows.moments.weight_sum if item.age in counted_ages else item.rows.squared_weight_sum)
             for item in splits
         )
         inputs = RoundInputs(
-            responses,
-            {},
-            [],
-            {},
-            row_count,
-            squared_weight_sum,
-            impression_squares if self._impression_weights else UNSET,
+            responses, {}, [], {}, row_count, squared_weight_sum, impression_squares if counted_ages else UNSET
         )
         return inputs, add_id_sums(part_sums, self._thread_count)
 

@@ -211,7 +211,6 @@ class ChunkSummary:
     gate_hash: int = 0
     """Of the segment columns and the corrections, which `SplitSummary.content_hash` omits."""
     uncovered_id_columns: frozenset[StoredIdColumn] = frozenset()
-    impression_weight: int = 1
 
 
 def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
@@ -230,7 +229,6 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
         click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
         conventions=tuple(sorted(frozenset().union(*(chunk.conventions for chunk in chunks)))),
         has_impression_counts=any(chunk.has_impression_counts for chunk in chunks),
-        impression_weight=min((chunk.impression_weight for chunk in chunks if chunk.has_impression_counts), default=1),
         uncovered_id_columns=tuple(sorted(frozenset().union(*(chunk.uncovered_id_columns for chunk in chunks)))),
     )
 
@@ -277,7 +275,6 @@ class ChunkRoles:
             squared_weight_sum=rows.squared_weight_sum,
             click_weight_sum=math.fsum(block.sum_click_weights() for block in blocks),
             has_impression_counts=rows.has_impression_counts,
-            impression_weight=rows.estimate_impression_weight(),
             conventions=self.chunk.collect_conventions(),
             unselected_row_count=self._unselected_size[0],
             unselected_weight_sum=self._unselected_size[1],

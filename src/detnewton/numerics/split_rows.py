@@ -13,7 +13,6 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from detnewton.numerics.ids.block import IdBlock
-from detnewton.numerics.impression_weight import estimate_impression_weight
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
@@ -111,11 +110,6 @@ class SplitRows:
         if self._moments is None:
             self._moments = combine_moments([block.compute_moments() for block in self._blocks], self._feature_count)
         return self._moments
-
-    def estimate_impression_weight(self) -> int:
-        """Return the lowest estimate of the blocks with impression counts, or 1 if there are none."""
-        blocks = (block for block in self._blocks if block.has_impression_counts)
-        return min((estimate_impression_weight(block.labels, block.weights) for block in blocks), default=1)
 
     @property
     def has_moments(self) -> bool:

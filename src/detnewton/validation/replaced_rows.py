@@ -31,7 +31,6 @@ def has_trained_rows(
 ) -> bool:
     """Compare the features' means, which late labels do not change, or without any the click rates.
 
-    With unchanged weight and clicks, up to half of the columns may have been corrected, if the others' means are equal.
     `redrawn_fraction` is the holdout's fraction if other rows may be held out now, and otherwise 0.
     """
     if trained.class_weights is None or not trained.class_weights[0]:
@@ -40,9 +39,6 @@ def has_trained_rows(
     if not len(scores := _compute_scores(trained.means, means)):
         variance = 2 * totals.click_rate * (1 - totals.click_rate) / totals.effective_size
         scores = np.array([(totals.click_rate - click_weight_sum / weight_sum) / (math.sqrt(variance) or 1.0)])
-    has_same_labels = all(map(math.isclose, trained.class_weights, (totals.weight_sum, totals.click_weight_sum)))
-    if has_same_labels and 2 * np.count_nonzero(np.square(scores) < _MEAN_SQUARE_QUANTILES[0][0]) >= len(scores):
-        return True
     limit, upper_quantile = _MEAN_SQUARE_QUANTILES[min(len(scores), len(_MEAN_SQUARE_QUANTILES)) - 1]
     return bool(np.square(scores).mean() < limit + redrawn_fraction * upper_quantile)
 

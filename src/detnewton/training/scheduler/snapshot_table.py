@@ -218,10 +218,7 @@ class SnapshotTable:
         self.shard_errors[shard_index] = SplitFailure(message=message, is_input_error=not may_lack_files)
 
     def _describe_rows(self, records: Iterable[SplitRecord]) -> np.ndarray:
-        """Return each `SplitSummary`'s six sums, an id of its conventions, its selected size and impression weight.
-
-        That weight is 0 without impression counts.
-        """
+        """Return each `SplitSummary`'s six sums, an id of its conventions, its selected size and its last field."""
         values: list[float] = []
         for record in records:
             if (item := record.summary) is None:
@@ -230,8 +227,7 @@ class SnapshotTable:
                 group_id = self._convention_ids.setdefault(item.conventions, len(self._convention_ids))
                 values += (item.row_count, item.weight_sum, item.training_row_count, item.training_weight_sum)
                 values += (item.squared_weight_sum, item.click_weight_sum, group_id)
-                impression_weight = item.impression_weight * item.has_impression_counts
-                values += (item.selected_row_count, item.selected_weight_sum, impression_weight)
+                values += (item.selected_row_count, item.selected_weight_sum, item.has_impression_counts)
         return np.array(values, float).reshape(-1, 10)
 
     def _convert_size(self, size: SplitSize) -> tuple[float, float]:

@@ -104,13 +104,9 @@ class SplitTable:
 
     def sum_squared_impression_weights(self, mask: np.ndarray) -> float | None:
         """Return `RoundInputs.squared_impression_weight_sum` of the loaded splits in `mask`."""
-        if not (has_counts := mask & (self._values[13] > 0)).any():
-            return None
-        impression_weights = np.full(len(self.tables), np.inf)
-        np.minimum.at(impression_weights, self.split_ages[has_counts], self._values[13, has_counts])
-        weights = np.nan_to_num(impression_weights, posinf=0)[self.split_ages]
-        counted_squares = weights * self.decays[self.shard_indices] * self.training_weights
-        return float(np.where(weights > 0, counted_squares, self.squared_weights)[mask].sum())
+        is_counted = np.isin(self.split_ages, self.split_ages[mask & (self._values[13] > 0)])
+        squares = np.where(is_counted, self.decays[self.shard_indices] * self.training_weights, self.squared_weights)
+        return float(squares[mask].sum()) if is_counted.any() else None
 
     def find_shards(self, mask: np.ndarray) -> np.ndarray:
         """Return, by shard, whether one of its splits is in `mask`."""
