@@ -39,8 +39,6 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaul
     """Its clicks over its distinct clicks. None if that was not measured."""
     dispersion: float = 1.0
     """See `LossComparison.dispersion`."""
-    leverage: float = 0.0
-    """Its effective parameters over its rows."""
     keys: list[str] = []
     """Of the snapshots of its window."""
     snapshots: dict[str, TrainedSnapshot] = {}

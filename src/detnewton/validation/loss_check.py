@@ -41,11 +41,6 @@ class LossChange(NamedTuple):
     """False if the rows are too few to show that the candidate is not worse."""
 
 
-def _compute_residual_share(leverage: float) -> float:
-    """Return the share of the rows' noise that a fit leaves in its residuals. The floor bounds its inverse."""
-    return max(1 - leverage, 1 / _MIN_ROWS_PER_PARAMETER)
-
-
 @dataclass(frozen=True, kw_only=True)
 class LossComparison:
     sums: LossSums
@@ -77,23 +72,6 @@ class LossComparison:
         return has_lost_rows and self.row_count < _MIN_ROWS_PER_PARAMETER * self.parameter_count
 
     @property
-    def _leverage(self) -> float:
-        """The mean share of a row's own label in its prediction."""
-        return self.parameter_count / self.row_count
-
-    @property
-    def _residual_ratio(self) -> float:
-        """The share of aggregated rows' noise that the residuals keep, over that before rows were lost; at most 1.
-
-        A coarser aggregation of as many impressions loses no rows, and neither does a model with more parameters.
-        """
-        if not (self.sums.dispersion_sums[1] and self.served.row_count):
-            return 1.0
-        row_ratio = max(self.row_count / self.served.row_count, self.volume_ratio)
-        served_share = _compute_residual_share(max(self._leverage * row_ratio, self.served.leverage))
-        return min(1.0, _compute_residual_share(self._leverage * max(1.0, self._copy_ratio)) / served_share)
-
-    @property
     def _id_share(self) -> float:
         return self.id_parameter_count / max(self.parameter_count, 1.0)
 
@@ -105,10 +83,6 @@ class LossComparison:
     def _copy_factor(self) -> float:
         click_weight = sum(float(values[LossField.CLICK_WEIGHT]) for values in self.sums.snapshots.values())
         return click_weight / (click_weight - self.sums.duplicate_click_weight)
-
-    @property
-    def _copy_ratio(self) -> float:
-        return self._copy_factor / (self.served.copy_factor or math.inf)
 
     @property
     def has_duplicates(self) -> bool:
@@ -123,25 +97,20 @@ class LossComparison:
     def dispersion(self) -> float:
         """The variance of aggregated rows' residuals over that of independent impressions, and at least 1."""
         squares, variances = self.sums.dispersion_sums
-        return max(1.0, squares / variances / _compute_residual_share(self._leverage)) if variances else 1.0
+        residual_share = max(1 - self.parameter_count / self.row_count, 1 / _MIN_ROWS_PER_PARAMETER)
+        return max(1.0, squares / variances / residual_share) if variances else 1.0
 
     @cached_property
     def optimism(self) -> float:
         """The dispersion multiplies the optimism, as copies do.
 
         Only a rise of that product counts, because a residual that recurs in every hour is no noise.
-        With fewer rows, the fit absorbs more of their noise. For that share, its gain beyond a shift of all margins
-        replaces the residuals, and a new row's error exceeds a training row's by the inverse of the remaining share.
         """
         optimism, served_excess = self._copied_optimism, (self.served.dispersion - 1) * self.served_optimism
-        if self.window.current is None:
+        dispersed = self.dispersion * self._independent_optimism
+        if self.window.current is None or dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
             return optimism
-        ratio, gain = self._residual_ratio, self.window.current - self.window.candidate
-        dispersed = self.dispersion * optimism
-        dispersed += (1 / ratio - 1) * max(dispersed, 2 * (gain - self._intercept_gain))
-        if dispersed < _MIN_COPY_RATIO * (served_excess + self.served_optimism):
-            return optimism
-        return max(optimism, min(dispersed - served_excess, 2 * gain / ratio))
+        return max(optimism, min(dispersed - served_excess, 2 * (self.window.current - self.window.candidate)))
 
     @cached_property
     def _copied_optimism(self) -> float:
@@ -150,7 +119,7 @@ class LossComparison:
         Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
         A model's gain on its own rows is half of its optimism, so the measured gain limits the estimate.
         """
-        optimism, copy_ratio = self._independent_optimism, self._copy_ratio
+        optimism, copy_ratio = self._independent_optimism, self._copy_factor / (self.served.copy_factor or math.inf)
         if copy_ratio < _MIN_COPY_RATIO or self.window.current is None:
             return optimism
         return max(optimism, min(copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
@@ -201,7 +170,6 @@ class LossComparison:
             optimism=self._independent_optimism / self.window.label_variance,
             copy_factor=self._copy_factor,
             dispersion=self.dispersion,
-            leverage=self._leverage,
         )
 
     def bound_change(self, ages: Collection[int]) -> float:
@@ -246,24 +214,16 @@ class LossComparison:
         """Return `current_loss` over that with a refitted intercept, if the miscalibration may not exist in service.
 
         A mean does not predict the clicks that its column did, and a new offset may correct for sampling.
-        """
-        if not (self.input_change.absent_columns or self.input_change.adds_offset):
-            return 1.0
-        return 1 / (1 - min(self._intercept_gain / current_loss, _MAX_INTERCEPT_GAIN))
-
-    @cached_property
-    def _intercept_gain(self) -> float:
-        """The log-loss that the model in service would save with a refitted intercept.
-
         The divergence of the two click rates is the gain of a constant model. Varying predictions have less curvature,
         so they need a larger shift and gain more.
         """
         predicted_rate, curvature = (value / self._weight_sum for value in self.sums.current_moments)
-        if not (0 < predicted_rate < 1 and curvature > 0):
-            return 0.0
-        rate = self.window.click_rate
+        change, rate = self.input_change, self.window.click_rate
+        if not ((change.absent_columns or change.adds_offset) and 0 < predicted_rate < 1 and curvature > 0):
+            return 1.0
         divergence = -rate * math.log(predicted_rate) - (1 - rate) * math.log1p(-predicted_rate) - self.entropy
-        return divergence * predicted_rate * (1 - predicted_rate) / curvature
+        gain = divergence * predicted_rate * (1 - predicted_rate) / curvature
+        return 1 / (1 - min(gain / current_loss, _MAX_INTERCEPT_GAIN))
 
     def _estimate_extrapolation_loss(self) -> float:
         """Return the loss that the optimism misses where a few rows determine a coefficient of a heavy-tailed column.
