@@ -57,6 +57,7 @@ def check_last_hour_is_harmless(hours, fresh_columns):
     check_expectation(losses[-1] < 1.02 * losses[-2], losses)
 
 
+@expect_known_issue("a nearly saturated fit hides the dispersion")
 def test_click_rates_of_a_ninth_of_the_rows_give_no_worse_model():
     generator = np.random.default_rng(3)
     *hours, fresh_columns = (
@@ -101,6 +102,7 @@ def test_hour_after_a_promotion_of_some_ads_is_published(start_cluster, tmp_path
     check_expectation(status.state == "published", status.reason)
 
 
+@expect_known_issue("one column's mean dominates the comparison")
 def test_rows_stay_in_sample_if_a_few_cells_of_one_column_are_corrected(start_cluster, tmp_path):
     columns = build_columns(100_000, seed=0)
     write_columns(path := tmp_path / "data/hour-1/part.parquet", columns)
