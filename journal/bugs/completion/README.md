@@ -7,6 +7,7 @@
 - [`snapshots.completion` stands for `label_marker`, so a model trains on incomplete labels](commit-stands-for-label-marker.md)
 - [`snapshots.completion` accepts a half-written hour while its job is visible](completion-accepts-half-written-hour.md)
 - [A marker that never changes blocks `latest` (open)](constant-marker-blocks-latest.md)
+- [Ignoring a constant marker completed a half-written cycle](constant-marker-completes-half-written-cycle.md)
 - [An empty `_temporary` removes finished hours from a window](empty-temporary-shrinks-window.md)
 - [Files that only a failed request has listed cannot be trained at a later time](failed-request-spends-files.md)
 - [`_impala_insert_staging` in the table's root is ignored](impala-staging-in-root-is-ignored.md)
@@ -16,6 +17,7 @@
 - [`manifest --write` declares a half-written hour complete](manifest-completes-half-written-hour.md)
 - [`manifest --write` declares a snapshot complete that is still in staging](manifest-completes-snapshot-in-staging.md)
 - [`manifest` refuses a leftover `_temporary` beside a custom marker](manifest-ignores-custom-marker.md)
+- [The next cycle's files counted as a correction of a recurring name (partly open)](next-period-counts-as-correction.md)
 - [On a root, yesterday's marker completed a half-written hour](old-root-marker-completes-unlisted-cycle.md)
 - [The previous cycle's `_SUCCESS` completes a recurring name after its first new file](previous-marker-completes-recurring-name.md)
 - [Under a recurring name, the first site to finish publishes with the other sites' old files](recurring-name-takes-old-files-of-a-late-site.md)

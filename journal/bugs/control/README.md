@@ -1,9 +1,11 @@
 # Bugs: requests, the queue and the schedule
 
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
+- [An abstention cleared another worker's objection to a marker](abstention-clears-marker-objection.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
 - [The audit checks nothing after a repeated round](audit-stops-at-repeated-round.md)
+- [A cluster's backtest applied one sampling rate to every hour](backtest-ignores-recorded-sampling-rates.md)
 - [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A cancellation without a revision was acknowledged and forgotten](cancellation-without-revision-is-forgotten.md)
@@ -21,6 +23,7 @@
 - [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
 - [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
 - [A repetition failed for its coverage although its window was corrected](corrected-repetition-fails-for-coverage.md)
+- [With a root, a correction after round 1 was not noticed](correction-after-first-round-is-missed.md)
 - [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
@@ -41,7 +44,9 @@
 - [The retrain of a deleted model continues in the model that replaces it](deleted-retrain-continues-in-successor.md)
 - [A deleted schedule's cycle refuses a counter that skips half of it](deleted-schedule-refuses-skipping-counter.md)
 - [Deleting a model before it has converged releases its label](deletion-before-convergence-releases-label.md)
+- [After `model delete`, a window mixed hours of different sampling rates](deletion-forgets-sampling-rates.md)
 - [`model delete` got 409 if the model published meanwhile](deletion-is-refused-after-publication.md)
+- [A stopped worker's objection to a marker blocked every window with that snapshot](departed-worker-objection-blocks-windows.md)
 - [A deposed leader refused a valid write with 409](deposed-leader-refuses-a-write.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [Leaders resigned in turn on mirrors of the same files](equal-mirrors-cause-resignations.md)
@@ -54,6 +59,7 @@
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
 - [A model's former label becomes a feature 100 retrains after a label change](former-label-is-released-by-expiry.md)
 - [Frequent reverts starve a running retrain (open)](frequent-reverts-starve-retrain.md)
+- [After the clock was ahead, a dated name's future retrain stayed pending, and a pause then lost its hour](future-retrain-of-dated-name-stays-pending.md)
 - [The leadership was handed repeatedly to a replica with a wrong clock](handover-to-replica-with-wrong-clock.md)
 - [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
@@ -66,11 +72,13 @@
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [A request that merges into an automatic follow-up does not renew the deadline](merged-request-keeps-old-deadline.md)
 - [A new leader runs each of a model's retrains several times at once](new-leader-runs-retrain-several-times.md)
+- [A request that release 0.5.0 cannot decode stopped that release's replicas and workers](new-request-stops-nodes-of-previous-release.md)
 - [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
+- [Rewrites of an older hour starved a long retrain](older-rewrites-starve-retrain.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
 - [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
 - [An overridden partial model gets no follow-up after a rejected repetition](overridden-partial-model-gets-no-follow-up.md)
@@ -80,10 +88,12 @@
 - [`GET /v1/models?before=N` listed a deleted model's versions](page-lists-versions-of-deleted-model.md)
 - [A partial id model got no follow-up](partial-id-model-gets-no-follow-up.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
+- [One paused, upgraded worker delayed a publication among workers of release 0.5.0](paused-voter-blocks-publication.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
 - [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
+- [A rejected request's offset made the next window skip its snapshots](rejected-offset-discards-window.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)
 - [`model promote` reported a version that it left out of service](repeated-promotion-reports-success.md)
 - [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
@@ -107,7 +117,9 @@
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
 - [A request whose coefficient file is pruned or lost is never trained again](request-without-coefficient-file-is-never-retrained.md)
 - [`reset-watermark` answered 500 during a deletion](reset-watermark-fails-during-deletion.md)
+- [A restart permanently reserved a column that only the configuration had reserved](restart-reserves-former-offset.md)
 - [A resubmission after a deletion blocks the leader's event loop](resubmission-after-deletion-freezes-leader.md)
+- [A resubmission without the weight kept the sampled hours of its window](resubmission-keeps-sampled-hours.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
 - [A retrain that spans the upgrade can be repeated after its revert](retrain-spanning-upgrade-is-repeated.md)
 - [A revert silently ended a request for corrected files](revert-ends-corrected-request.md)
@@ -137,13 +149,18 @@
 - [An id was published after its second cancellation had succeeded](second-cancellation-is-ignored.md)
 - [Deleting a model's name a second time releases its first label](second-deletion-releases-label.md)
 - [A skipped snapshot below a rejected name delayed the next hour by an interval](skipped-snapshot-uses-up-due-time.md)
+- [A repeated request's slow listing undid a correction that had deleted a file](slow-listing-undoes-correction.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A healthy leader handed over to a stale follower, which published a withdrawn snapshot](stale-follower-publishes-withdrawn-snapshot.md)
+- [A leader whose mount was stale published a snapshot whose marker had been deleted](stale-majority-publishes-withdrawn-snapshot.md)
 - [A leader with a stale mount never handed over](stale-mount-blocks-publication.md)
+- [A `where` that release 0.5.0 had stored made the whole control state undecodable](stored-condition-stops-upgraded-replica.md)
 - [During a suspension, a model without the site replaces the same snapshot's complete model](suspension-replaces-complete-model.md)
 - [During a suspension, the same request replaces a partial model by one without the site](suspension-replaces-partial-model.md)
 - [The window of `train` stopped at some date directories](train-window-stops-at-date-directories.md)
+- [After the upgrade, the next time of `latest` was published with files of the previous time](upgrade-accepts-files-of-previous-time.md)
 - [The version list of a recreated model depended on `limit`](version-list-depends-on-limit.md)
 - [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
+- [A window trained on sampled hours without the weight that had corrected them](window-omits-sampling-weight.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)

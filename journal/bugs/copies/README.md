@@ -39,8 +39,10 @@
 - [Without a root, the previous cycle's marker completed a half-written shard](previous-marker-completes-half-written-shard.md)
 - [Without a root, a recurring name published the previous cycle's files](recurring-name-republishes-old-files.md)
 - [A disk that was refilled marker first defined a shorter shard](refilled-disk-defines-shorter-shard.md)
+- [Without a root, restored files counted as a correction after a rejected attempt](rejected-attempt-makes-repetition-a-correction.md)
 - [Columns that failed verification stayed in shared tiles](rejected-columns-stay-in-shared-tiles.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
+- [After a failover, a standby supplied the files from before a requested correction](repeated-listing-answers-joined-request.md)
 - [A repeated read did not compare the gate's columns](repeated-read-omits-gate-columns.md)
 - [A repeated request hid a correction that was submitted during it](repeated-request-hides-correction.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)

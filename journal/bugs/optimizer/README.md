@@ -1,11 +1,12 @@
 # Bugs: the optimizer
 
-- [A constant that is added to a heavy-tailed column with nulls changes the predictions (open)](added-constant-changes-heavy-tailed-origin.md)
-- [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
+- [A constant that was added to a heavy-tailed column with nulls changed the predictions](added-constant-changes-heavy-tailed-origin.md)
+- [A backup in the scoring round copied every row](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
 - [Many distinct outliers moved a column's origin](distinct-outliers-move-the-origin.md)
 - [One extreme cell made its column underflow, and the model claimed convergence](extreme-cell-underflows-its-column.md)
+- [The origin of a heavy-tailed column can depend on the splits (open)](heavy-tailed-origin-depends-on-splits.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Shards that arrived one after another used up `max_rounds`](late-shards-exhaust-max-rounds.md)

@@ -38,6 +38,7 @@
 - [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
 - [Two CSV columns of letters compared F equal to N](distinct-letters-compare-equal.md)
 - [Minutes after a point were read as a fraction of a second](dotted-minutes-are-read-as-fraction.md)
+- [Dropping an Iceberg partition field made its column null in files that do not store it](dropped-partition-field-makes-column-null.md)
 - [The directory `KEY=` was a null](empty-partition-text-is-null.md)
 - [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
 - [A shard without rows was refused for its columns](empty-shard-is-refused.md)
@@ -85,8 +86,11 @@
 - [Snapshots at 12:00 and 18:00 were refused as ids](padded-hours-are-refused-as-ids.md)
 - [A marker in a table's directory `hour=9` was not found](partition-marker-is-not-found-below-hour-10.md)
 - [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
+- [A pattern did not match a table's added column if `where` used it](pattern-misses-added-column-of-where.md)
 - [`where` compared a promoted float in float32](promoted-float-is-compared-in-float32.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one](rare-float64-id-is-refused-as-float32.md)
+- [A renamed Iceberg partition column was null in files that do not store it](renamed-partition-column-is-null.md)
+- [After an Iceberg partition field was renamed, no partition could be trained](renamed-partition-field-blocks-table.md)
 - [After a Delta table was restored, the leader kept the withdrawn commit's files](restored-delta-table-keeps-withdrawn-files.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
@@ -120,6 +124,7 @@
 - [`where` refused a table's file that predates one of its columns](where-refuses-a-file-before-its-column.md)
 - [`where` refused a list of ids that was stored as string views](where-refuses-list-of-views.md)
 - [`where` compared long decimals of a CSV file as floats](where-rounds-long-decimal-text.md)
+- [After Delta widened a decimal's scale, each value had two ids](widened-decimal-has-two-ids.md)
 - [A window found no older hour if the key was a double](window-of-a-double-key-finds-no-older-hour.md)
 - [A window omitted the repeated hour of daylight saving time](window-omits-the-repeated-hour.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)

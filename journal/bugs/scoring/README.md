@@ -1,8 +1,10 @@
 # Bugs: scoring and exports
 
+- [`evaluate --by` refused a column that was added to a table](added-column-is-no-segment.md)
 - [Distinct binary ids shared one coefficient](binary-ids-share-a-coefficient.md)
 - [One blank cell made padded binary text score as unseen](blank-cell-makes-padded-text-binary.md)
 - [Concurrent saves left a model without its coefficient file](concurrent-saves-remove-coefficient-file.md)
+- [One category with a control byte made the padding of all categories count](control-byte-makes-padding-count.md)
 - [A cross scored the cell 1 of a boolean column as unseen](cross-ignores-type-of-feature.md)
 - [`NA` among the integer ids of a CSV file is an id (open)](csv-na-is-an-id.md)
 - [A connection that was cut inside the headers ended `follow_models`](cut-in-headers-ends-follower.md)
@@ -47,10 +49,12 @@
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
 - [A file without any id changed the text ids of the other files](null-column-changes-text-ids.md)
+- [One row was refused if its vector was `pd.NA` or an Arrow scalar](null-vector-of-one-row-is-refused.md)
 - [An older hour's type changed the newest hour's text ids](older-hour-changes-text-ids.md)
 - [The ONNX export failed for a category with spaces on both sides](onnx-export-fails-for-padded-category.md)
 - [Ordinary decimals in a vector got no alias](ordinary-decimal-elements-get-no-alias.md)
 - [One row of another segment made a segment's interval 360 times as wide](other-segment-inflates-interval.md)
+- [The packed integer 0 and a null were one category](packed-zero-is-missing.md)
 - [Binary categories that differed in padding bytes were one category](padding-bytes-merge-binary-categories.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
@@ -59,6 +63,7 @@
 - [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
+- [`predict --keep` failed on a table's column that was promoted to a wider type](promoted-column-cannot-be-kept.md)
 - [A proxy's 408 or 429 ended `follow_models`](proxy-refusal-ends-follower.md)
 - [`get_model()` reported an outage if its version was pruned before the download](pruned-version-reported-as-outage.md)
 - [A replaced model stayed confirmed while its successor could not be downloaded](replaced-model-stays-confirmed.md)
@@ -68,6 +73,7 @@
 - [One row was refused if an id field was an element of a vector](row-with-vector-element-id-is-refused.md)
 - [`evaluate --by` split a flag's categories by the files' column types](segments-split-by-column-type.md)
 - [`served_evaluation` differed from `evaluate` if some files lacked a column](served-evaluation-fills-absent-column-with-mean.md)
+- [`served_evaluation` ignores a column that only unsampled files have (open)](served-evaluation-misses-unsampled-column.md)
 - [A single vector of missing elements counts as several rows](single-row-of-missing-elements-counts-as-rows.md)
 - [`Model` refuses a single row whose vector has decimals or booleans](single-row-with-decimal-vector-is-refused.md)
 - [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
@@ -77,8 +83,11 @@
 - [The skops export scored a nullable float32 id from 2^24](skops-scores-rounded-nullable-float.md)
 - [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
 - [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)
+- [One text file merges the packed ids that spell padded text (open)](text-file-merges-packed-ids.md)
+- [A file outside the sampled schemas had other ids for the same values](unsampled-file-has-other-ids.md)
 - [Models of release 0.4.0 or earlier confuse or miss float categories](untyped-models-miss-float-categories.md)
 - [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
+- [An id model scores a decimal column as unseen once its scale has been widened](widened-decimal-hides-trained-ids.md)
 - [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
 - [The texts `1.000` and `1` are one category (open)](zero-decimals-merge-categories.md)

@@ -18,3 +18,7 @@
 - [The test of a paused worker's stale allocation lost its preconditions](paused-worker-test-loses-its-preconditions.md)
 - [Twenty checks had been weakened](restored-checks.md)
 - [`grow_and_replace_replica` failed on a loaded machine](spare-replicas-start-their-own-cluster.md)
+- [A test waited without end for a membership change that Raft had dropped](dropped-member-removal-hangs-test.md)
+- [Full garbage collections paused the test processes](garbage-collections-pause-tests.md)
+- [A test deployment could take a port that another test had reserved](port-pair-shares-a-reserved-port.md)
+- [The throttling proxy doubled the latency of a frame's first TLS record](throttling-proxy-doubles-first-record-latency.md)

@@ -10,12 +10,15 @@
 - [A cluster's sweep with a window reported changed data](cluster-sweep-reports-changed-data.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A column that varied only beyond float32 may become constant (open)](constant-beyond-float32-passes.md)
+- [Copied rows of click rates were published (partly open)](copied-click-rates-pass.md)
+- [The model's own rows are out of sample after a small correction (open)](corrected-column-counts-as-new-rows.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [A column whose majority value changed every hour passed with a default value](cyclic-column-passed-with-default-value.md)
 - [A column whose majority value had changed passed with smaller units](cyclic-column-passed-with-smaller-units.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [Categories that begin to determine the label look like duplicates (no fix is possible)](deterministic-categories-look-like-duplicates.md)
+- [Healthy hours were rejected once a sampling offset was dropped](dropped-sampling-offset-looks-like-lost-clicks.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
 - [A campaign that had ended made a first window's ids look shuffled](ended-campaign-rejects-first-window.md)
 - [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
@@ -31,6 +34,7 @@
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
 - [A cluster's first window of two keeps an inverted hour](first-window-of-two-keeps-inverted-hour.md)
 - [An automatic follow-up keeps the verdicts of the partial retrain](follow-up-keeps-partial-verdicts.md)
+- [Counts that were multiplied by a fraction get too low a default `id_l2` (open)](fractional-factor-lowers-default-id-l2.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
@@ -75,6 +79,7 @@
 - [The offset was not checked in a model's second hour (partly open)](gate-skips-offset-check-in-second-hour.md)
 - [The substitute for the model in service](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
+- [A few rows with most impressions can make a published model worse (no fix is possible)](heavy-rows-of-click-rates-pass.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
 - [A holdout made new rows count as in sample](holdout-made-new-rows-in-sample.md)
 - [A holdout without clicks disabled the loss check](holdout-without-clicks-disables-loss-check.md)
@@ -92,11 +97,13 @@
 - [A new model did not see the sampling rates of a model with long settings](new-model-applies-new-sampling-rate-with-long-settings.md)
 - [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
 - [New rows under the name in service counted as in sample](new-rows-count-as-in-sample.md)
+- [An hour with a ninth of the rows of click rates is published (open)](ninth-of-click-rates-passes.md)
 - [One row without a partition disabled all site checks](null-partition-row-disables-site-checks.md)
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
 - [One hour in former units discarded a healthy window](one-hour-in-former-units-discarded-window.md)
 - [One sentinel cell got every window rejected](one-outlier-gets-every-window-rejected.md)
 - [One hour with cross-site copies erased a site's history](one-replicated-hour-erases-site-history.md)
+- [One row raised the default `id_l2` 133-fold](one-row-raises-default-id-l2.md)
 - [After a restore, another model's mistaken sampling rate overrode the model's own](other-model-overrides-own-rate-after-restore.md)
 - [Another model's sampling rate made a window skip healthy hours](other-model-rate-empties-window.md)
 - [One experiment's sampling rate shortens another model's long window](other-model-rate-shortens-long-window.md)
@@ -132,10 +139,13 @@
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)
 - [A site that had lost nearly all of its rows passed the gate](site-with-three-rows-passes-gate.md)
+- [The default `id_l2` depended on the division into files](small-file-changes-default-id-l2.md)
 - [An id model of a much smaller hour can pass although it is worse (open)](small-hour-of-id-model-passes.md)
 - [With few clicks for each feature, worse models pass (no fix is possible)](small-hours-differ-by-chance.md)
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
+- [Every smaller hour of click rates was rejected after drift](smaller-drifted-click-rates-are-rejected.md)
 - [A smaller hour of drifting ids was rejected (partly open)](smaller-hour-of-drifting-ids-is-rejected.md)
+- [New rows of a stratified sample counted as in sample](stratified-new-rows-count-as-in-sample.md)
 - [A flag that is stuck at 0 passes (no fix is possible)](stuck-flag-passes.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
