@@ -14,12 +14,13 @@ import pytest
 
 from detnewton.datasets.snapshots import find_files
 from detnewton.errors import InputError
-from detnewton.formats.settings import DETECTED_DIALECT
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.readers.errors import DataUnavailableError
 from detnewton.readers.names import FileFormat
 from detnewton.readers.stores.chunk_checksums import ChunkChecksums
 from detnewton.readers.stores.hadoop_checksums import attach_checksums
-from detnewton.readers.tables import count_rows
+from detnewton.readers.tables import count_rows, open_table
+from testing import object_store
 from testing.known_issues import check_expectation, expect_known_issue
 from testing.tables import create_rows, train_model
 
@@ -140,6 +141,26 @@ def test_flipped_bit_in_a_remote_part_is_refused(bucket, suffix, row_count):
         bucket.put_objects({name: content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]})
         with pytest.raises(InputError, match="do not match Hadoop's checksums"):
             train_model(bucket.uri)
+
+
+@pytest.mark.parametrize(
+    "status_code", [404, pytest.param(403, marks=expect_known_issue("one denial ends the lookups in its directory"))]
+)
+def test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_file(bucket, monkeypatch, status_code):
+    def answer_head_request(handler):
+        return handler.send_error(status_code) if ".part-0.parquet.crc" in handler.path else do_head(handler)
+
+    pq.write_table(pa.table({"label": [0, 1]}), sink := io.BytesIO())
+    content, do_head = sink.getvalue(), object_store._Handler.do_HEAD
+    corrupt = content.replace(b"parquet-cpp", b"parquet-cpq")
+    bucket.put_objects(
+        {"part-0.parquet": content, "part-1.parquet": corrupt, ".part-1.parquet.crc": encode_checksums(content)}
+    )
+    monkeypatch.setattr(object_store._Handler, "do_HEAD", answer_head_request)
+    intact_file, corrupt_file = find_files(bucket.uri)
+    assert open_table(intact_file, DataSettings()).schema.names == ["label"]
+    with suppress(InputError):
+        check_expectation(False, open_table(corrupt_file, DataSettings()).schema.names)
 
 
 def test_denied_lookup_is_not_repeated_for_the_other_parts_of_a_directory():

@@ -208,3 +208,18 @@ def test_a_smaller_hour_of_click_rates_is_published_after_drift(is_table, seed):
 
     assert compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) < 0.99
     assert not result.violations
+
+
+@expect_known_issue("the gate requires proof once the rows have fallen over 10-fold, and so few rows give none")
+def test_a_much_smaller_hour_of_click_rates_is_published_if_its_model_is_better():
+    trainer, generator = Trainer(weight="weight"), np.random.default_rng(0)
+    old, new, fresh = (generator.normal(size=(row_count, 30)) for row_count in (3000, 120, 20_000))
+    changes = generator.normal(0, 0.1, 30)
+    served = trainer.run_retrain([Hour(0, {"site": generate_rates(generator, old, 0.5)[0]})])
+    (columns, _), (fresh_columns, probabilities) = (
+        generate_rates(generator, features, 0.5, features @ changes - 2.5) for features in (new, fresh)
+    )
+    result = trainer.run_retrain([Hour(1, {"site": columns})])
+
+    assert compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) < 0.99
+    check_expectation(not result.violations, result.violations)

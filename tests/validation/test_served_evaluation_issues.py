@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.retrains import publish_retrain, retrain_hour, run_retrain
 from testing.shards import build_columns, write_columns
 
@@ -60,6 +61,19 @@ def test_new_rows_of_a_stratified_sample_are_not_in_sample(start_cluster, tmp_pa
     publish_retrain(client, "hour-1", **settings)
     write_columns(path, second)
     assert not run_retrain(client, "hour-1", publish=False, **settings).served_evaluation.is_in_sample
+
+
+@expect_known_issue("the strata's equal means lower the mean square of the differences")
+def test_new_rows_with_one_feature_beside_many_strata_are_not_in_sample(start_cluster, tmp_path):
+    indices, path = np.arange(4000), tmp_path / "data/hour-1/part.parquet"
+    strata = {"country": indices % 40, "label": 1 * (indices // 40 % 5 == 0)}
+    first, second = (strata | {"x": np.random.default_rng(seed).normal(0.3 * strata["label"])} for seed in range(2))
+    write_columns(path, first)
+    client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
+    publish_retrain(client, "hour-1", categorical=["country"])
+    write_columns(path, second)
+    evaluation = run_retrain(client, "hour-1", publish=False, categorical=["country"]).served_evaluation
+    check_expectation(not evaluation.is_in_sample, evaluation)
 
 
 def test_a_large_holdout_does_not_make_new_rows_in_sample(start_cluster, tmp_path):

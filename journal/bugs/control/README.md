@@ -92,6 +92,7 @@
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [After a revert, a request without `revision` is refused although its files are new](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [A quoted time without `TIMESTAMP` selected other rows on workers of release 0.5.0 (partly open)](quoted-time-selects-other-rows-on-old-workers.md)
 - [A rejected or failed snapshot with a high name stopped a schedule](rejected-name-hides-lower-snapshots.md)
 - [A rejected request's offset made the next window skip its snapshots](rejected-offset-discards-window.md)
 - [After an upgrade, removing a model let a repeated request undo a revert](removed-model-lets-repetition-undo-revert.md)

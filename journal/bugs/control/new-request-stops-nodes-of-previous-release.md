@@ -11,8 +11,7 @@
 
 - While the `cluster_version` is 1, `LeaderTerm` stores no such request. A client gets 409, and a schedule reports the cause and waits.
 - A retrain with such a condition fails before its assignment is sent if a worker or a relay of 0.5.0 is connected, and at once if one connects later.
-- A quoted literal without `TIMESTAMP`, which the first version of this fix missed, counts if the leader finds its column to hold times. If the leader cannot read a file,
-  it counts only if 0.5.0 would read it as another time. Otherwise that release's workers report an error, and refusing would stop every `month = '2027-03'` on text.
+- The same applies to [a quoted time without `TIMESTAMP`](quoted-time-selects-other-rows-on-old-workers.md), which the first version of this fix missed.
 - Such a preload is not sent to them.
 
 Rewriting the condition was rejected, because its text is part of the retrain's id and of the model.

@@ -18,3 +18,4 @@ Opening a remote part takes one more serial request, which overlaps for the smal
 - A store's checksum is computed from the uploaded bytes, so it matches a file that was damaged earlier. It covers the whole object, so it cannot verify the ranges of Parquet's columns.
   A multipart ETag, and the checksums of GCS and Azure, which Arrow does not list, are not used.
 - Without the permission to list, S3 denies the request for an absent `.crc` file, and the client then renews its credentials. So after one denial, a directory's Parquet and Arrow files are not looked up.
+  A case of `test_corrupt_remote_part_is_refused_after_the_lookup_of_an_absent_checksum_file` is an expected failure.

@@ -87,7 +87,7 @@
 - [A file outside the sampled schemas had other ids for the same values](unsampled-file-has-other-ids.md)
 - [Models of release 0.4.0 or earlier confuse or miss float categories](untyped-models-miss-float-categories.md)
 - [UUID ids scored as unseen when they arrived as text](uuid-id-scores-as-unseen.md)
-- [An id model scores a decimal column as unseen once its scale has been widened](widened-decimal-hides-trained-ids.md)
+- [An id model scores a decimal column as unseen once its scale has been widened (open)](widened-decimal-hides-trained-ids.md)
 - [A window had two ids for one value if its snapshots differed in the column's type](window-has-two-ids-for-one-value.md)
 - [`revert_model` returned an id model that could not score](written-id-model-cannot-score.md)
 - [The texts `1.000` and `1` are one category (open)](zero-decimals-merge-categories.md)

@@ -1,6 +1,6 @@
-# An id model scores a decimal column as unseen once its scale has been widened
+# An id model scores a decimal column as unseen once its scale has been widened (open)
 
-Found by a model that wrote none of the code, testing [the fix for widened decimals](../readers/widened-decimal-has-two-ids.md). Open.
+Found by a model that wrote none of the code, testing [the fix for widened decimals](../readers/widened-decimal-has-two-ids.md).
 
 **Symptom.** A model that was trained before the widening scores the table's rows as unseen ids, without an error. Scores moved by up to 0.28. The next retrain ends that.
 

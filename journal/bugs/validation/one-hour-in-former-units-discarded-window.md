@@ -10,4 +10,4 @@ They and the newest hour outvoted every published hour of the window, and the lo
 
 **Test.** `test_one_hour_in_former_units_does_not_discard_the_window` in `tests/validation/test_known_misjudgments.py`.
 
-**Cost.** A shift that two hours share stays in their windows, which cost 5% to 7% of the log-loss in that tester's series.
+**Cost.** A shift that two hours share stays in their windows, which cost 5% to 7% of the log-loss in the first report's series.

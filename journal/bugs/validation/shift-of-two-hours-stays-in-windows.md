@@ -13,7 +13,7 @@ was rejected or skipped an hour, as before.
 
 **Why it was reverted.** Its first version [froze the profiles](lasting-shift-freezes-profiles.md). A model that wrote none of the code then found that one hour and the stored means outvoted
 the window's published hours. After four hours in kelvins, one hour in Celsius skipped all four, and its model's log-loss on the next hour was 35.8, against 0.41 without the attempt.
-A healthy column that is at 20 for 8 hours and at 200 for 4 gave 42, against under 0.5. The original bug cost 5% to 7% in that tester's series.
+A healthy column that is at 20 for 8 hours and at 200 for 4 gave 42, against under 0.5. The original bug cost 5% to 7% in the first report's series.
 Waiting for two returned hours would not help the periodic column (inferred).
 
 **Tests.** `test_a_published_hour_with_a_shifted_column_is_skipped_once_the_column_has_returned` in `tests/validation/test_culprits.py` is an expected failure for two hours.

@@ -14,3 +14,4 @@ The first such hour's model was 2.9% better on new rows, but it and all later on
 **Cost.** Hours with a ninth of the rows can publish a worse model again, and so can about half of the harmful hours of [copied rows](copied-click-rates-pass.md).
 
 **Limit.** Most of the 35 are dense hours of 1.5 to 6 rows for each feature. They need an override until the rows return.
+`test_a_much_smaller_hour_of_click_rates_is_published_if_its_model_is_better` is an expected failure: 120 rows after 3,000 give a model that is 3.9% better.

@@ -12,3 +12,4 @@ All 6 numeric columns were new, but `is_in_sample` was true. No release had the 
 **Cost.** A corrected column makes the flag false again.
 
 **Limit.** The strata's equal means still lower the mean square of [the comparison](new-rows-count-as-in-sample.md). By its distribution, new rows with 2 random and 6 fixed features are in sample 15% of the time, and with 6 and 7 features 0.3%. That was not measured.
+`test_new_rows_with_one_feature_beside_many_strata_are_not_in_sample` is an expected failure.
