@@ -10,8 +10,8 @@ With `'2027-03-01 07:15:00 UTC'`, it reported intact files as invalid.
 **Fix.** The leader reads the column's type from the snapshot's largest file. If it holds times, the retrain fails while a worker or a relay of that release is connected.
 
 **Still open.** If the leader cannot read a file, as without a root, only a literal that 0.5.0 would misread counts. For one that it cannot read, its workers still report intact files as invalid.
-That has no expected failure: the leader has the same request for a column of text, such as `month = '2027-03'`, which must train.
+Refusing every such literal would also stop `month = '2027-03'` on a column of text. Asking an upgraded worker for the type was not tried.
 
-**Test.** `test_quoted_time_is_a_conflict_only_for_a_column_of_times` in `tests/nodes/coordinator/test_mixed_release_requests.py`.
+**Test.** `test_quoted_time_is_a_conflict_only_for_a_column_of_times` in `tests/nodes/coordinator/test_mixed_release_requests.py`. Its last case is an expected failure.
 
 **Cost.** One read of a schema for each retrain with such a literal (not measured).

@@ -19,6 +19,7 @@ from detnewton.nodes.coordinator.leadership import operations
 from detnewton.nodes.coordinator.retrains import release_conflicts
 from detnewton.nodes.transport.frames import WorkerJoined
 from detnewton.training.retrain.messages import WorkerIdentity
+from testing.known_issues import check_expectation, expect_known_issue
 from testing.shards import write_columns
 from testing.waiting import wait_until_async
 from tests.nodes.coordinator.idle_leader import build_request, run_idle_leader, run_replica, submit_snapshot
@@ -109,6 +110,12 @@ async def test_preload_is_sent_only_if_every_worker_can_decode_it(deployment, wh
         ("month = '2027-03-01T07-15'", True, False),
         ("ts >= '2027-03-01T07-15'", False, True),
         ("month = '2027-03'", False, False),
+        pytest.param(
+            "ts >= '2027-03-01 07:15:00 UTC'",
+            False,
+            True,
+            marks=expect_known_issue("no worker reports the column's type"),
+        ),
     ],
 )
 async def test_quoted_time_is_a_conflict_only_for_a_column_of_times(tmp_path, monkeypatch, where, has_files, expected):
@@ -118,4 +125,5 @@ async def test_quoted_time_is_a_conflict_only_for_a_column_of_times(tmp_path, mo
     spec = RetrainSpec(snapshot="hour-1", manifest=[], settings=TrainingSettings(where=where))
     listing = list_window(SnapshotSettings(root=str(tmp_path)), spec)
     files = Mock(listing=listing if has_files else None, locate_file=partial(locate_file, listing.location))
-    assert bool(await release_conflicts.find_release_conflict(spec, files)) == expected
+    conflict = await release_conflicts.find_release_conflict(spec, files)
+    check_expectation(bool(conflict) == expected, conflict)
