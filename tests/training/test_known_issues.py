@@ -2,11 +2,7 @@
 
 import pytest
 
-from detnewton.control.commands import FireSchedule
-from detnewton.control.state import FileSet, LogicalTime, SnapshotId, TrainingRequest
-from detnewton.formats.settings import TrainingSettings
 from testing.known_issues import check_expectation, expect_known_issue
-from tests.training import shard_disks
 from tests.training.private_disks import CURRENT, FIRST, LATER_REQUEST, PrivateDiskRetrain
 from tests.training.shard_disks import SHARDS, DiskCluster, Writer
 
@@ -39,28 +35,6 @@ def test_recurring_name_does_not_publish_the_files_of_an_earlier_cycle(cause):
     cluster.fire_schedule(3)
     cluster.run_attempt()
     check_expectation(cluster.publication_count == 1, cluster.retrain.attempt.state)
-
-
-@pytest.mark.parametrize(
-    "rewrite_hour",
-    [7, pytest.param(30, marks=expect_known_issue("a marker's time is compared only with its period's start"))],
-)
-def test_only_a_rewrite_before_the_next_period_corrects_an_unfinished_retrain(monkeypatch, rewrite_hour):
-    def write_hour(hour):
-        deliver_hour(writer)
-        writer.markers = {worker: (key, hour * 3600 * 10**9) for worker, (key, _) in writer.markers.items()}
-
-    monkeypatch.setattr(shard_disks, "NAME", "hour=05")
-    cluster = UncheckedCluster(writer := Writer(0))
-    write_hour(6)
-    writer.round_events[1].append(lambda: write_hour(rewrite_hour))
-    snapshot = SnapshotId("hour=05", LogicalTime("", 5 * 3600))
-    cluster.request = TrainingRequest(snapshot=snapshot, settings=TrainingSettings(), pattern="hour=%H")
-    files = FileSet(snapshot_key="names", digest="names", is_unidentified=True)
-    cluster.execute_command(FireSchedule(cluster.request, files, 6 * 3600.0))
-    cluster.run_attempt()
-    assert {time_ns for _, time_ns in writer.markers.values()} == {rewrite_hour * 3600 * 10**9}
-    check_expectation(cluster.publication_count == (rewrite_hour < 29), cluster.retrain.attempt.state)
 
 
 @expect_known_issue("without a standby, the listing equals that after a deliberate deletion")

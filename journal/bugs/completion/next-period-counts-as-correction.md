@@ -11,7 +11,6 @@ waits, until a request for the next time supersedes it or a repeated request dec
 **What no fix can do.** `latest` has no period, and a writer may be early: such a rewrite has the same bytes and times as a correction.
 
 **Not tried.** The same rule for workers' disks that no root lists. The leader stores no modification times of those.
-A case of `test_only_a_rewrite_before_the_next_period_corrects_an_unfinished_retrain` in `tests/training/test_known_issues.py` is an expected failure.
 
 **Tests.** The four from `test_unfinished_retrain_leaves_the_next_periods_files_to_their_time` on, in `tests/nodes/coordinator/test_recurring_files.py`.
 

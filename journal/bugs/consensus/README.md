@@ -40,6 +40,7 @@
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
 - [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
+- [A majority that restarts before a dead replica's eviction waits for it (no fix is possible)](majority-waits-for-dead-replica.md)
 - [A missing outcome file gave 404 for a published retrain](missing-outcome-file-answers-404.md)
 - [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
@@ -81,6 +82,7 @@
 - [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
+- [Stopping all replicas during a membership change can need an operator (open)](stop-during-membership-change-needs-operator.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [A replica whose member could not start prevented every eviction](stopped-member-prevents-eviction.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)

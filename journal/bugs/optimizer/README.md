@@ -6,6 +6,7 @@
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
 - [Many distinct outliers moved a column's origin](distinct-outliers-move-the-origin.md)
 - [One extreme cell made its column underflow, and the model claimed convergence](extreme-cell-underflows-its-column.md)
+- [Timestamps in a sparse vector, or large offsets, leave an id model unconverged (open)](extreme-values-leave-id-model-unconverged.md)
 - [The origin of a heavy-tailed column can depend on the splits (open)](heavy-tailed-origin-depends-on-splits.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
