@@ -91,7 +91,6 @@ def answer_listing_request(request, assignment, workload, send_message):
         votes = dict.fromkeys(request.marker_query.sampled_paths, True)
         report = ListingReport(request.worker, request.check_id, "", request.site, None, votes)
         asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, send_message, report)
-        return
     for count, snapshot in enumerate(request.snapshots, 1):
         digests = assignment.change_digests[assignment.snapshots.index(snapshot)]
         report = ListingReport(request.worker, request.check_id, snapshot, request.site, digests)
