@@ -15,6 +15,8 @@ without that worker's 1% of the rows. The advised limit has a margin: the exact 
 
 **Open.** The vectors of several retrains are checked one at a time. If their sum does not fit, it exceeds the limit until the leader has
 [suspended some](many-models-beyond-memory-hardly-advance.md), and for as long as one of them is delayed. A leader or a relay of release 0.5.0 does not pass the size on.
+On real processes, that did not exceed the documented overhead: with five models at once, a worker with 300 MB peaked at 376 MB for 6 million ids each, at 386 MB if a slow link
+delayed their rounds, and at 520 MB for 12 million. Refusing the later request would fail a retrain that only needs to wait.
 The advice covers the request that was refused. A warm hour needs about twice as much as a cold one, and so can be refused again.
 
 **Tests.** `test_vectors_take_the_memory_of_rows` and `test_vectors_above_the_limit_are_refused_with_the_limit_that_they_need` in `tests/nodes/worker/test_model_memory.py`,
