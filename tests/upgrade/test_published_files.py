@@ -24,12 +24,16 @@ def release():
     return "release_0_5"
 
 
-@pytest.mark.parametrize("last_name", NAMES[1:])
-def test_next_time_waits_for_every_file_and_the_marker(extract_fixture, start_cluster, tmp_path, last_name):
+@pytest.mark.parametrize(
+    ("last_name", "requires_marker"), [(NAMES[1], "true"), (NAMES[2], "true"), (NAMES[2], "false")]
+)
+def test_next_time_waits_for_every_file_and_the_marker(
+    extract_fixture, start_cluster, tmp_path, last_name, requires_marker
+):
     directory = extract_fixture("requests")
     restore_backup(directory, tmp_path / "state")
     client = start_cluster(
-        directory / "data", "--workers=1", "--set=snapshots.require_marker=true", replica_count=1
+        directory / "data", "--workers=1", f"--set=snapshots.require_marker={requires_marker}", replica_count=1
     ).client
     (published,) = (status for status in client.list_retrains() if status.model == "default")
 
@@ -48,10 +52,10 @@ def test_next_time_waits_for_every_file_and_the_marker(extract_fixture, start_cl
 
 
 @pytest.mark.parametrize(
-    ("file_time", "marker_time", "is_marker_optional", "is_accepted"),
-    [(1, 1, False, True), (-1, 1, False, False), (1, -1, False, False), (1, -1, True, True)],
+    ("file_time", "marker_time", "is_accepted"),
+    [(1, 1, True), (-1, 1, False), (1, -1, False)],
 )
-def test_objects_must_be_written_after_the_last_round(file_time, marker_time, is_marker_optional, is_accepted):
+def test_objects_must_be_written_after_the_last_round(file_time, marker_time, is_accepted):
     """The times are in seconds after that round. An object's stored version is its ETag, which shows no time."""
     world, unix_time = World(), 1_800_000_000
     world.apply(SubmitRetrain(world.build_request("latest", pattern="latest", time=1000), FILES))
@@ -63,7 +67,7 @@ def test_objects_must_be_written_after_the_last_round(file_time, marker_time, is
     assert not list_unsummarized_attempts(draft.state)
 
     times_ns = (unix_time + file_time) * 10**9, (unix_time + 2) * 10**9
-    summary = FileSummary(2000, *times_ns, (1, 2), is_marker_optional=is_marker_optional)
+    summary = FileSummary(2000, *times_ns, (1, 2))
     summaries = {"latest": {"": summary.attach_marker((unix_time + marker_time) * 10**9, 0, "")}}
     files = replace(FILES, snapshot_key="next", digest="next", file_summaries=summaries)
     request = world.build_request("latest", pattern="latest", time=2000)

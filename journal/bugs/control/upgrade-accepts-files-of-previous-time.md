@@ -11,7 +11,7 @@ with no file changed after the restore of a backup of 0.5.0.
 
 - The checkpoint of the model in service has the identity of each local file, so that comparison is exact, also for files that were staged before the publication.
 - For objects, whose stored version is an ETag, and for other names, a file that was modified before the attempt's last round is of an earlier time.
-- The same bound applies to a required marker, whose identity 0.5.0 did not store. An optional one may be constant, and would then block every later time.
+- The same bound applies to the marker, whose identity 0.5.0 did not store.
 
 A restore converts the registrations of recurring names before it discards their content.
 

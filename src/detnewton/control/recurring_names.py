@@ -202,7 +202,7 @@ def _find_overlaps(record: SnapshotRecord, summaries: Mapping[str, FileSummary])
 
 def _may_share_marker(recorded: FileSummary, listed: FileSummary) -> bool:
     """A summary that was derived from the state of release 0.5.0 has only an upper bound on its marker's time."""
-    if recorded.marker_key is None and not listed.is_marker_optional:
+    if recorded.marker_key is None:
         return is_written_before(listed.marker_time_ns, recorded.marker_time_ns / 1e9)
     return recorded.has_same_marker(listed)
 
