@@ -208,3 +208,18 @@ def test_a_smaller_hour_of_click_rates_is_published_after_drift(is_table, seed):
 
     assert compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) < 0.99
     assert not result.violations
+
+
+@expect_known_issue("a model is unverified after a 10-fold fall to under 4 rows for each parameter")
+def test_an_hour_with_under_a_tenth_of_the_click_rates_is_published_after_drift():
+    trainer, generator = Trainer(weight="weight"), np.random.default_rng(0)
+    old, new, fresh = (generator.normal(size=(row_count, 30)) for row_count in (800, 70, 20_000))
+    changes = generator.normal(0, 0.1, 30)
+    served = trainer.run_retrain([Hour(0, {"site": generate_rates(generator, old, 0.0)[0]})])
+    (columns, _), (fresh_columns, probabilities) = (
+        generate_rates(generator, features, 0.0, features @ changes - 2.5) for features in (new, fresh)
+    )
+    result = trainer.run_retrain([Hour(1, {"site": columns})])
+
+    assert compute_loss_ratio(result.model, served.model, fresh_columns, probabilities) < 0.99
+    check_expectation(not result.violations, result.violations)

@@ -1,4 +1,4 @@
-# Every smaller hour of click rates was rejected after drift
+# Every smaller hour of click rates was rejected after drift (partly open)
 
 A model that wrote none of the code found it, testing [a rule for few rows](ninth-of-click-rates-passes.md). A table of 100 campaigns and 4 placements lost 60% of its cells, and the campaigns' rates moved.
 The first such hour's model was 2.9% better on new rows, but it and all later ones were rejected as 3% worse. The same happened when 550 rows of 30 features became 70. No release had the rule.
@@ -13,4 +13,5 @@ The first such hour's model was 2.9% better on new rows, but it and all later on
 
 **Cost.** Hours with a ninth of the rows can publish a worse model again, and so can about half of the harmful hours of [copied rows](copied-click-rates-pass.md).
 
-**Limit.** Most of the 35 are dense hours of 1.5 to 6 rows for each feature. They need an override until the rows return.
+**Still open.** Most of the 35 are dense hours. On other seeds, 33 of 43 such rejections came from [the rule for a 10-fold fall of the rows](truncated-hour-of-click-rates-passes.md), which ignores a gain because it cannot tell drift from overfitting.
+They need an override. `test_an_hour_with_under_a_tenth_of_the_click_rates_is_published_after_drift` in the same module is an expected failure.
