@@ -143,7 +143,7 @@
 - [An id model of a much smaller hour can pass although it is worse (open)](small-hour-of-id-model-passes.md)
 - [With few clicks for each feature, worse models pass (no fix is possible)](small-hours-differ-by-chance.md)
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
-- [Every smaller hour of click rates was rejected after drift](smaller-drifted-click-rates-are-rejected.md)
+- [Every smaller hour of click rates was rejected after drift (partly open)](smaller-drifted-click-rates-are-rejected.md)
 - [A smaller hour of drifting ids was rejected (partly open)](smaller-hour-of-drifting-ids-is-rejected.md)
 - [New rows of a stratified sample counted as in sample](stratified-new-rows-count-as-in-sample.md)
 - [A flag that is stuck at 0 passes (no fix is possible)](stuck-flag-passes.md)
