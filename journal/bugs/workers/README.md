@@ -43,7 +43,6 @@
 - [A large Parquet footer exceeded the memory limit](parquet-footer-exceeds-memory-limit.md)
 - [While a partial model was in service, an idle worker ignored SIGTERM](partial-model-delays-exit.md)
 - [The memory limit ignored the matrices of methods without local steps](pooled-matrices-are-not-counted.md)
-- [Probe processes outlive their worker (open)](probe-processes-outlive-worker.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [Files that hung after their probe kept their worker's memory](read-that-hangs-after-probe-keeps-memory.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
@@ -74,7 +73,6 @@
 - [One site's slow uploads stopped another site's model](slow-site-fills-receive-budget.md)
 - [Slow uploads were taken for stalls and repeated](slow-uploads-are-repeated-as-stalls.md)
 - [One small invalid shard failed a retrain while the other workers were cut off](small-invalid-shard-fails-retrain-during-cut.md)
-- [Small wide files load slowly from storage with latency (open)](small-wide-files-load-slowly.md)
 - [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [Each speculative task held its own matrices](speculative-tasks-each-hold-matrices.md)
 - [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
