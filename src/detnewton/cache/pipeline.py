@@ -112,7 +112,7 @@ _REMOTE_LOAD_COUNT = 16
 _REMOTE_FILE_COUNT = 128
 """In all loads. One of many packed files overlaps their requests by itself."""
 _OPEN_FILE_BYTES = 48 * 10**6
-"""Of the process's overhead, for the loads' open files. Under a larger limit, they take the reserve instead."""
+"""Of the process's overhead, for the loads' open files. Under a larger limit, they take more."""
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -773,6 +773,10 @@ class SplitPipeline:
             feature_count = len(split.cached.key.columns.feature_names)
             file_bytes = estimate_open_file_bytes(source, feature_count, self._row_capacity)
             fitting_count = max(self._reserve_byte_count, _OPEN_FILE_BYTES) // file_bytes
+            if fitting_count < local_count:  # They also get half of what the allocated rows will leave free.
+                row_bytes = sum(item.allocation.memory_ratio * item.source.split.byte_count for item in self._splits)
+                free_bytes = self._cache.memory_limit - max(int(row_bytes), self._cache.used_byte_count)
+                fitting_count = max(fitting_count, free_bytes // 2 // file_bytes)
             return min(local_count, max(fitting_count, 1 + _SPARE_LOAD_COUNT))
         byte_count = split.allocation.memory_ratio * source.split.byte_count + source.response_byte_count
         fitting_count = max(

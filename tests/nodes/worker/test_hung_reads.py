@@ -153,13 +153,14 @@ def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
 
 
 def test_loads_of_many_small_files_keep_few_of_them_open(tmp_path, monkeypatch):
-    """An open file with 400 columns takes 1.7 MB."""
+    """An open file with 400 columns takes 1.7 MB. Splits of 10 MB leave no memory free, and those of 10 kB all."""
     monkeypatch.setattr(SplitPipeline, "_run_load", lambda *_: None)
     monkeypatch.setattr(pipeline_module, "_STALL_TIMEOUT_SECONDS", 1000)
     pq.write_table(pa.table(build_columns(10, 2)), path := tmp_path / "a.parquet")
     source, columns = build_source(path), COLUMNS._replace(feature_names=tuple(map(str, range(400))))
-    for file_count, expected_count in (1, 33), (100, 3):
-        splits = [replace(source.split, part=index, part_count=40) for index in range(40)]
+    for file_count, byte_count, expected_count in (1, 10**4, 33), (100, 10**7, 3), (100, 10**4, 8):
+        entry = replace(source.split.file, byte_count=40 * byte_count)
+        splits = [replace(source.split, file=entry, part=index, part_count=40) for index in range(40)]
         sources = [source._replace(split=split, files=source.files * file_count) for split in splits]
         pipeline = SplitPipeline(3 * 10**8, 32, lambda: None)
         pipeline.allocate_splits(dict(enumerate(sources)), columns, ["hour"])

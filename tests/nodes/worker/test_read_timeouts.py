@@ -239,3 +239,27 @@ def test_files_pass_their_probe_while_killed_processes_do_not_end(tmp_path, monk
     with subprocess.Popen([sys.executable, "-c", "import sys; sys.stdin.read()"], stdin=subprocess.PIPE) as process:
         monkeypatch.setattr(process_probes, "_killed_processes", [process] * 32)
         process_probes.probe_in_process(files, lambda: None)
+
+
+def test_hung_probe_process_ends_after_its_worker(tmp_path, lease_files):
+    lease_files(sources := write_files(tmp_path, "csv", 100))
+    program = f"""
+import os, subprocess, types
+from detnewton.readers.stores import process_probes
+class ReportingProcess(subprocess.Popen):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, stderr=subprocess.DEVNULL, **options)
+        print(self.pid, flush=True)
+subprocess.Popen = ReportingProcess
+file = types.SimpleNamespace(path={sources[0].files[0].path!r})
+process_probes.probe_in_process([(file, [(0, 1)])], lambda: os._exit(0))
+"""
+    process_id = int(subprocess.check_output([sys.executable, "-c", program], timeout=60))
+
+    def has_ended():
+        try:
+            return psutil.Process(process_id).status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    wait_until(has_ended, 30)

@@ -2,6 +2,7 @@
 
 import json
 import select
+import signal
 import subprocess
 import sys
 import threading
@@ -20,9 +21,12 @@ _START_TIMEOUT_SECONDS = 60.0
 _MAX_UNKILLABLE_COUNT = 32
 """A process survives SIGKILL during an uninterruptible wait, and keeps about 3 MB."""
 _PROGRAM = """
-import json, os, sys
+import json, os, signal, sys
+def report_progress():
+    signal.setitimer(signal.ITIMER_REAL, float(sys.argv[1]))  # It also applies if the parent has exited.
+    os.write(1, b".")
 files = json.load(sys.stdin)
-os.write(1, b".")
+report_progress()
 for path, ranges in files:
     try:
         os.stat(path.encode())
@@ -30,7 +34,7 @@ for path, ranges in files:
             for start, stop in ranges:
                 for offset in range(start, stop, 2**18):
                     os.pread(source.fileno(), min(2**18, stop - offset), offset)
-                    os.write(1, b".")
+                    report_progress()
     except BrokenPipeError:
         break
     except OSError:
@@ -56,7 +60,7 @@ def probe_in_process(
         if not files or len(_killed_processes) >= _MAX_UNKILLABLE_COUNT:
             return
     with suppress(OSError):
-        command = [sys.executable, "-I", "-S", "-c", _PROGRAM]
+        command = [sys.executable, "-I", "-S", "-c", _PROGRAM, str(PROBE_TIMEOUT_SECONDS)]
         process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert process.stdin and process.stdout
         try:
@@ -66,7 +70,8 @@ def probe_in_process(
             poller.register(process.stdout, select.POLLIN)
             while poller.poll(1000 * timeout_seconds):
                 if not process.stdout.read1():  # type: ignore[attr-defined]
-                    process.wait()
+                    if process.wait() == -signal.SIGALRM:
+                        break
                     return
                 timeout_seconds = PROBE_TIMEOUT_SECONDS
                 report_progress()
