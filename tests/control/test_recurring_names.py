@@ -357,3 +357,13 @@ def test_future_due_times_of_dated_names_fire_again_after_a_pause(due_hours):
     for is_paused in (True, False):
         world.apply(commands.SetSchedulePause("default", is_paused, revision=world.state.revision))
     assert [world.publish_due_time(hour) for hour in (7, 8, 9)] == [f"ts={compute_unix_time(x)}" for x in (7, 8, 9)]
+
+
+def test_pause_while_the_clock_is_ahead_loses_no_due_time():
+    world = publish_scheduled_hour(3, pattern="ts=%s")
+    for hour in (7, 8, 9):
+        world.fire_due_time(hour, writes_files=False)
+    world.apply(commands.SetSchedulePause("default", True, revision=world.state.revision))
+    world.now = compute_unix_time(3.5)
+    world.apply(commands.SetSchedulePause("default", False, revision=world.state.revision))
+    assert [world.publish_due_time(hour) for hour in (7, 8, 9)] == [f"ts={compute_unix_time(x)}" for x in (7, 8, 9)]

@@ -10,3 +10,5 @@ failed it, and its real due time submitted nothing.
 **Test.** `test_future_due_times_of_dated_names_fire_again_after_a_pause` in `tests/control/test_recurring_names.py`.
 
 **Cost.** No further read or write.
+
+**Changed test.** `test_each_due_time_fires_once_across_restarts_and_clock_jumps` required that the hour of such a retrain never fire again. It now requires its second attempt at its real time.

@@ -332,10 +332,22 @@ def end_scheduled_retrains(draft: StateDraft, command: EndScheduledRetrains) -> 
             schedule = draft.state.get_model(command.model).schedule
             if retrain.id == schedule.last_retrain_id:
                 draft.update_schedule(command.model, fired_due_times=schedule.fired_due_times[:-1], last_snapshot=None)
+            _release_due_time(draft, retrain)
             if retrain.requested_at > draft.now:  # The clock was ahead, so its due time is yet to come.
                 has_future_retrain = True
     if has_future_retrain:
         _discard_future_due_times(draft, command.model)
+
+
+def _release_due_time(draft: StateDraft, retrain: Retrain) -> None:
+    """The clock may be ahead now, so that the due time which names the snapshot of `retrain` comes again."""
+    name, snapshot = retrain.request.model, retrain.request.snapshot
+    settings, fired_times = (
+        get_settings(draft.state, draft.config, name),
+        draft.state.get_model(name).schedule.fired_due_times,
+    )
+    remaining = tuple(time for time in fired_times if name_due_snapshot(settings, time) != snapshot)
+    draft.update_schedule(name, fired_due_times=remaining)
 
 
 def preload_snapshot(draft: StateDraft, command: PreloadSnapshot) -> None:
