@@ -186,7 +186,8 @@ def _end_premature_retrains(draft: StateDraft, due: Retrain) -> None:
     """One that has saved a round stays if its name states its time, because that snapshot then exists."""
     name = due.request.model
     for other in draft.state.list_publishing(name):
-        is_unproven = not other.attempt.rounds or is_wrapping(other.request.pattern)
+        # `_end_outdated_retrains` ends a recurring name's retrain that waits for its snapshot.
+        is_unproven = other.is_runnable if is_wrapping(other.request.pattern) else not other.attempt.rounds
         if is_unproven and _is_premature(draft, other, due.request):
             reason = f"superseded by retrain {due.id}, because the leader's clock has been set back since its due time"
             interrupt_attempt(draft, other, Interruption.SUPERSEDED, reason)
