@@ -186,7 +186,7 @@ def test_superseded_retrain_replaces_the_rate_of_the_previous_cycle():
     assert world.state.get_model("default").snapshots["hour-10"].sampling.rate == 0.5
 
 
-@pytest.mark.parametrize(("rate", "model", "expected"), [(1.0, "a", [0, 1]), (0.5, "b", [0, 1]), (1.0, "b", [])])
+@pytest.mark.parametrize(("rate", "model", "expected"), [(1.0, "a", [0, 1]), (0.5, "a", [0, 1]), (0.5, "b", [])])
 def test_rates_outlast_repeated_deletions_of_their_model(rate, model, expected):
     world = publish_rates(("a", 0, rate), ("a", 1, rate))
     world.apply(commands.DeleteModel("a", revision=world.state.revision))
@@ -206,7 +206,7 @@ def test_recreated_model_corrects_the_rates_of_the_deleted_one():
 @pytest.mark.parametrize("model", ["default", "challenger"])
 @pytest.mark.parametrize(("configured_rate", "last_rate"), [(0.1, 0.1), (1.0, None)])
 def test_backtest_takes_the_recorded_rate_or_that_of_both_neighbours(model, configured_rate, last_rate):
-    world = publish_rates(("default", 1, 0.5), ("default", 3, 0.5), ("default", 5, 0.1))
+    world = publish_rates((model, 1, 0.5), (model, 3, 0.5), (model, 5, 0.1))
 
     def select_rate(hour, **settings):
         request = world.build_request(f"hour-{hour}", model, False, negative_sampling_rate=configured_rate, **settings)
@@ -226,3 +226,15 @@ def test_recreated_model_keeps_the_rates_of_recurring_names(model, expected):
     world.apply(commands.DeleteModel("a", revision=world.state.revision))
     request = world.build_request("hour-4", model, pattern="hour-%-H", time=3600 * 4, negative_sampling_rate=0.1)
     assert list(find_rate_conflicts(world.state, request, {f"hour-{n}": 3600 * n for n in range(4)})) == expected
+
+
+@pytest.mark.parametrize("model", ["default", "fast"])
+def test_backtest_ignores_the_rate_of_a_model_with_another_condition(model):
+    world = publish_rates(("fast", 2, 0.25), where="label = 1 OR bucket = 0")
+    assert select_backtest_rate(world.state, world.build_request("hour-2", model, False), None) == 1
+
+
+def test_backtest_is_refused_if_another_model_contradicts_the_neighbours():
+    world = publish_rates(("default", 1, 1.0), ("ranking", 2, 0.25), ("default", 3, 1.0))
+    with pytest.raises(InputError, match=r"may be any of \[0.25, 1.0\]"):
+        select_backtest_rate(world.state, world.build_request("hour-2", "default", False), None)

@@ -6,8 +6,10 @@
 
 **Cause.** The rates describe the files, but were stored only in the model's record.
 
-**Fix.** A deletion moves them to `ClusterState.deleted_samplings`, for the last 100 deleted models. They count like another model's, after those that exist, so a retrain that states another
-rate for one of their snapshots overrides them all. Those of recurring names apply only to a model of the same name, which takes over their times too.
+**Fix.** A deletion moves them to `ClusterState.deleted_samplings`, for the last 100 deleted models. They count only for a model of the same name, like another model's and after those, so a retrain that states another
+rate for one of their snapshots overrides them all. Under recurring names, it takes over their times too.
+
+**Failed attempt.** They first counted for every model, so a deleted model that had sampled by `where` kept healthy hours out of the others' windows.
 
 **Test.** `test_window_of_a_recreated_model_skips_the_hours_of_another_rate`, and the tests of deletions in `tests/control/test_sampling_rates.py`.
 

@@ -3,6 +3,8 @@
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
+from msgspec import UNSET
+
 from detnewton.control.state import ClusterState, ModelRecord, Sampling, SnapshotRecord, TrainingRequest
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
@@ -147,12 +149,11 @@ def _get_samplings(records: Mapping[str, SnapshotRecord]) -> dict[str, Sampling]
 def _iterate_other_samplings(
     state: ClusterState, request: TrainingRequest
 ) -> Iterator[tuple[str, dict[str, Sampling]]]:
-    """Yield the statements of the other models, and then of deleted ones, in the order of their precedence."""
+    """Yield the statements of the other models, and then of a deleted one of the same name, by precedence."""
     for model_name in sorted(state.models.keys() - {request.model}, key=lambda name: (name != DEFAULT_MODEL, name)):
         yield model_name, _get_samplings(state.models[model_name].snapshots)
-    for model_name in sorted(state.deleted_samplings, key=lambda name: (name != request.model, name)):
-        samplings = _get_samplings(state.deleted_samplings[model_name])
-        yield model_name, {name: item for name, item in samplings.items() if not _is_recurring(request, name)}
+    samplings = _get_samplings(state.deleted_samplings.get(request.model, {}))
+    yield request.model, {name: item for name, item in samplings.items() if not _is_recurring(request, name)}
 
 
 def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline: Model | None) -> float:
@@ -161,7 +162,7 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
     Raise `InputError` if the rate is unknown, or if the client has given one rate across a recorded change.
     """
     name, rate = request.snapshot.name, request.settings.negative_sampling_rate
-    rates = _find_recorded_rates(state, request)
+    rates = _find_recorded_rates(state, request, request.model)
     if "negative_sampling_rate" in request.option_names:
         earlier_name = baseline.snapshot if baseline and baseline.negative_sampling_rate == rate else name
         if name in rates and (earlier_rate := rates.get(earlier_name, rates[name])) != rates[name]:
@@ -170,31 +171,37 @@ def select_backtest_rate(state: ClusterState, request: TrainingRequest, baseline
                 f"{name!r}: omit negative_sampling_rate to use those, or give each rate with its own range of snapshots"
             )
         return rate
-    if name in rates or (time := _find_series_time(state, request, name)) is None:
-        return rates.get(name, rate)
-    neighbors = _find_neighbors(state, request, rates, {name: time})[name]
-    is_newest = all((_find_series_time(state, request, other) or 0) < time for other in neighbors)
-    possible_rates = {rates[other] for other in neighbors} | ({rate} if is_newest else set())
+    if name in rates:
+        return rates[name]
+    possible_rates = {rate}
+    if (time := _find_series_time(state, request, name)) is not None:
+        neighbors = _find_neighbors(state, request, rates, {name: time})[name]
+        is_newest = all((_find_series_time(state, request, other) or 0) < time for other in neighbors)
+        possible_rates = {rates[other] for other in neighbors} | ({rate} if is_newest else set())
+    for model_name in state.models:  # Another model's statement may be a mistake, so it can only refute a rate.
+        other_rate = _find_recorded_rates(state, request, model_name).get(name)
+        if other_rate and (other_rate != 1 or model_name == DEFAULT_MODEL):
+            possible_rates.add(other_rate)
     if len(possible_rates) > 1:
         raise InputError(
-            f"no retrain has stated the sampling rate of {name!r}, which may be any of {sorted(possible_rates)}: "
-            "give negative_sampling_rate with a range of snapshots that have the same rate"
+            f"no retrain of model {request.model!r} has stated the sampling rate of {name!r}, which may be any of "
+            f"{sorted(possible_rates)}: give negative_sampling_rate with a range of snapshots that have the same rate"
         )
     return possible_rates.pop()
 
 
-def _find_recorded_rates(state: ClusterState, request: TrainingRequest) -> dict[str, float]:
-    """Return the statements with the request's label, weight and offset: its model's, and others' that agree."""
-    records, columns = _get_own_records(state, request), Sampling.from_settings(request.settings).columns
-    rates: dict[str, float] = {}
-    for model_name, samplings in [
-        (request.model, _get_samplings(records)),
-        *_iterate_other_samplings(state, request),
-    ]:
-        stated = {name: item.rate for name, item in samplings.items() if item.columns == columns}
-        is_trusted = model_name in (DEFAULT_MODEL, request.model) or any(rate != 1 for rate in stated.values())
-        if is_trusted and all(rates.get(name, rate) == rate for name, rate in stated.items()):
-            rates |= stated
-    if (record := records.get(request.snapshot.name)) and record.time != request.snapshot.time:
-        rates.pop(request.snapshot.name, None)  # It is that of another cycle's files.
-    return rates
+def _find_recorded_rates(state: ClusterState, request: TrainingRequest, model_name: str) -> dict[str, float]:
+    """Return the model's statements with the label, weight and offset of `request`.
+
+    A model with another `where` has none, because its rates may describe that condition instead of the files.
+    """
+    model, columns = state.get_model(model_name), Sampling.from_settings(request.settings).columns
+    served = state.retrains.get(model.publication.retrain_id) if model.publication else None
+    if served is None or served.request.settings.where not in (UNSET, request.settings.where):
+        return {}
+    return {
+        name: record.sampling.rate
+        for name, record in model.snapshots.items()
+        if record.sampling and record.sampling.columns == columns
+        if name != request.snapshot.name or not _is_recurring(request, name) or record.time == request.snapshot.time
+    }
