@@ -51,8 +51,6 @@ class FileSummary(msgspec.Struct, frozen=True, array_like=True):
     is_accepted: bool = True
     """False if only a retrain that waits for another site, or a request that did not publish, has listed them."""
     marker_time_ns: int = 0
-    is_marker_optional: bool = False
-    """The snapshot would count as complete without it."""
 
     def attach_marker(self, time_ns: int, byte_count: int, version: str) -> "FileSummary":
         marker_key = xxhash.xxh32_intdigest(encode_value((time_ns, byte_count, version)))

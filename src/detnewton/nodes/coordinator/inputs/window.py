@@ -179,7 +179,6 @@ def list_window(
     reusable = {} if spec.manifest or named or config.trust_listing else {spec.snapshot: newest}
     unreplaced_names: set[str] = set()
     summaries: dict[str, dict[str, FileSummary]] = {}
-    is_marker_optional = not (marker or config.require_marker) and config.completion == "marker"
 
     def prune_files(snapshot: Snapshot) -> Snapshot:
         """A request's manifest is the coverage denominator as a whole."""
@@ -214,9 +213,7 @@ def list_window(
         reusable[name] = snapshot
         if can_recur:
             logical_time, selected = find_period_start(pattern, logical_times[name]), prune_files(snapshot)
-            summaries[name] = _summarize_snapshot(
-                selected, snapshot.marker_identities, logical_time, is_marker_optional
-            )
+            summaries[name] = _summarize_snapshot(selected, snapshot.marker_identities, logical_time)
             key = compute_snapshot_key(snapshot.catalog, spec.settings)
             if snapshot.files.entries and (cause := describe_other_cycle(name, logical_time, key, summaries[name])):
                 return cause
@@ -244,7 +241,7 @@ def list_window(
     if can_recur and spec.logical_time is not None:
         # A request's manifest declares the snapshot complete, whatever the age of its marker.
         markers = {} if spec.manifest and not spec.settings.label_marker else newest.marker_identities
-        summaries[spec.snapshot] = _summarize_snapshot(snapshots[0], markers, spec.logical_time, is_marker_optional)
+        summaries[spec.snapshot] = _summarize_snapshot(snapshots[0], markers, spec.logical_time)
     return WindowListing(
         spec=spec,
         snapshots=snapshots,
@@ -261,17 +258,14 @@ def list_window(
 
 
 def _summarize_snapshot(
-    snapshot: Snapshot,
-    marker_identities: Mapping[str, tuple[int, int, str]],
-    logical_time: int,
-    is_marker_optional: bool,
+    snapshot: Snapshot, marker_identities: Mapping[str, tuple[int, int, str]], logical_time: int
 ) -> dict[str, FileSummary]:
     """A site's summary identifies the marker of its root too, because an earlier cycle's declares nothing final."""
     files = zip(snapshot.files.entries, snapshot.files.modification_times_ns, strict=False)
     summaries = summarize_files(logical_time, files)
     for site, summary in summaries.items():
         if identity := marker_identities.get(f"{site}/", marker_identities.get("")):
-            summaries[site] = replace(summary.attach_marker(*identity), is_marker_optional=is_marker_optional)
+            summaries[site] = summary.attach_marker(*identity)
     return summaries
 
 
